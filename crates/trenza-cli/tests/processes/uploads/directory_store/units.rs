@@ -26,11 +26,6 @@ fn the_units_have_no_dependency_on_a_disk() {
     }
 }
 
-/// Returns the settings that the generator adds to the gateway's unit for `drop_in`.
-fn generate_settings(drop_in: &str) -> String {
-    generate_unit_settings("gateway", drop_in, "", "gateway")
-}
-
 /// Returns the settings for `output_unit` if `input_unit` has `drop_in` and fstab has `fstab_line`.
 fn generate_unit_settings(
     input_unit: &str,
@@ -63,57 +58,91 @@ fn run_generator(
     run_successfully(command.current_dir(&directory));
     let path = format!("trenza-{output_unit}.service.d/zz-writable-paths.conf");
     let content = fs::read_to_string(directory.path().join(path)).unwrap_or_default();
-    let settings = content.lines().filter(|line| line.contains('='));
+    assert!(output_unit == "spool-mount" || content.starts_with("[Service]\nReadWritePaths=\n"));
+    let settings = (content.lines()).filter(|line| {
+        ["ReadWritePaths=\"", "Protect", "After="]
+            .iter()
+            .any(|key| line.starts_with(key))
+    });
     settings.collect::<Vec<_>>().join(" ")
 }
 
 #[test]
-fn a_writable_path_is_widened_so_that_it_is_no_bind_mount_of_a_disk() {
-    let fallback = "ProtectSystem=full ReadWritePaths=/";
-    for (drop_in, expected_settings) in [
-        ("#ReadWritePaths=/data/uploads\nReadWritePaths=\n", ""),
-        ("ReadWritePaths=/etc/trenza/qlog", ""),
+fn a_drop_in_makes_only_its_path_or_the_mount_point_of_its_disk_writable() {
+    for (paths, expected_settings) in [
+        ("\n#ReadWritePaths=/data/uploads", ""),
+        ("/opt/qlog", r#"ReadWritePaths="-/opt/qlog""#),
+        ("/local/qlog", r#"ReadWritePaths="-/local""#),
+        ("/srv/qlog", r#"ReadWritePaths="-/srv""#),
         (
-            "ReadWritePaths=/local/uploads",
-            r#"ReadWritePaths="-/local""#,
+            " -/a/b \\\n  \"/c d/e\"\nUser=/f\n",
+            r#"ReadWritePaths="-/a/b" ReadWritePaths="-/c d/e""#,
         ),
-        ("ReadWritePaths=/remote/uploads", fallback),
-        (
-            " ReadWritePaths = -/a/b \\\n  \"/c d/e\"\nUser=/f\n",
-            r#"ReadWritePaths="-/a" ReadWritePaths="-/c d""#,
-        ),
-        (
-            "ReadWritePaths=/run/link",
-            r#"ReadWritePaths="-/archive" ReadWritePaths="-/run""#,
-        ),
-        ("ReadWritePaths=%S/uploads", fallback),
-        ("ReadWritePaths=\"/data", fallback),
+        ("/run/link", r#"ReadWritePaths="-/archive/uploads""#),
+        ("%S/qlog", r#"ReadWritePaths="-%S/qlog""#),
+        ("\"/data", ""),
     ] {
-        assert_eq!(generate_settings(drop_in), expected_settings, "{drop_in}");
+        let (drop_in, fstab_line) = (
+            format!("ReadWritePaths={paths}"),
+            "/mnt/disk /srv none bind",
+        );
+        let settings = generate_unit_settings("gateway", &drop_in, fstab_line, "gateway");
+        assert_eq!(settings, expected_settings, "{drop_in}");
     }
 }
 
 #[test]
-fn a_path_below_a_system_directory_is_widened_too() {
+fn the_agent_and_the_spool_unit_can_write_only_to_the_spool() {
     for (path, expected_settings) in [
-        ("/usr/local/data", r#"ReadWritePaths="-/usr""#),
-        ("/home/data", r#"ProtectHome=no ReadWritePaths="-/home""#),
-        ("/etc/trenza/data", r#"ReadWritePaths="-/etc""#),
+        ("/opt/spool", r#"ReadWritePaths="-/opt/spool""#),
+        ("/local/spool", r#"ReadWritePaths="-/local""#),
+        (
+            "/home/disk/spool",
+            r#"ReadWritePaths="-/home/disk" ProtectHome=read-only"#,
+        ),
+        ("/var/lib/trenza-agent/spool", ""),
     ] {
-        let drop_in = format!("ReadWritePaths={path}/uploads");
-        let fstab_line = format!("/dev/sdc {path} ext4 nofail");
-        let settings = generate_unit_settings("gateway", &drop_in, &fstab_line, "gateway");
-        assert_eq!(settings, expected_settings);
+        let (config, fstab_line) = (
+            format!("spool_directory = {path:?}"),
+            "/dev/sdc /home/disk/ ext4 nofail",
+        );
+        for unit in ["agent", "spool"] {
+            assert_eq!(
+                run_generator("agent", "", fstab_line, &config, unit),
+                expected_settings
+            );
+        }
     }
 }
 
+/// Returns what is writable below a read-only `/var` once the gateway's unit has allowed the store
+/// `/var/data/uploads`. `mount_point` has a file system of its own.
+fn list_writable_paths(mount_point: &str) -> String {
+    let script = r#"mount -t tmpfs tmpfs /etc && mkdir /etc/trenza &&
+        echo 'upload_store = "/var/data/uploads"' > /etc/trenza/gateway.toml &&
+        mount -t tmpfs tmpfs /var && mkdir -p $1 && mount -t tmpfs tmpfs $1 &&
+        mkdir -p /var/data/uploads /var/data/other &&
+        for path in $1 /var; do mount -no remount,bind,ro $path $path; done &&
+        "$0" --allow gateway upload_store && find /var -writable | sort | xargs"#;
+    let mut command = Command::new("unshare");
+    command.args(["-Urm", "sh", "-c", script]);
+    command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator"));
+    run_successfully(command.arg(mount_point)).trim().to_owned()
+}
+
 #[test]
-fn a_system_directory_stays_writable_beside_a_network_mount() {
-    let drop_in = "ReadWritePaths=/usr/local/data/uploads";
-    assert_eq!(
-        generate_unit_settings("gateway", drop_in, "nas:/ /srv nfs", "gateway"),
-        r#"ProtectSystem=no ReadWritePaths="-/usr" ReadWritePaths=/"#
-    );
+fn the_gateway_can_write_only_to_its_store() {
+    for mount_point in ["/var/data/uploads", "/var/data/other"] {
+        assert_eq!(list_writable_paths(mount_point), "/var/data/uploads");
+    }
+}
+
+/// An open bug: a bind mount of only the store would keep its disk in use after a replacement.
+#[test]
+#[should_panic(expected = "writable: /var/data /var/data/other /var/data/uploads")]
+fn known_issue_a_store_below_a_mount_point_makes_no_other_directory_writable() {
+    let paths = list_writable_paths("/var/data");
+    assert!(paths == "/var/data/uploads", "writable: {paths}");
 }
 
 /// At boot, the generator runs before a separate `/var` is mounted, so it misses a link there.
@@ -131,42 +160,6 @@ fn the_spool_unit_runs_the_generator_again_only_for_a_linked_spool() {
         let output = run_successfully(Command::new("unshare").args(["-Urm", "sh", "-c", &script]));
         assert_eq!(output.trim(), expected_output);
     }
-}
-
-#[test]
-fn the_spool_unit_can_write_where_the_agent_can() {
-    let fallback = "ProtectSystem=full ReadWritePaths=/";
-    for (drop_in, expected_settings) in [
-        ("Nice=1", ""),
-        ("ReadWritePaths=/local/spool", r#"ReadWritePaths="-/local""#),
-        ("ProtectSystem=no", fallback),
-    ] {
-        let settings = generate_unit_settings("agent", drop_in, "", "spool");
-        assert_eq!(settings, expected_settings, "{drop_in}");
-    }
-}
-
-#[test]
-fn a_disk_that_may_bring_a_linked_spool_late_leaves_its_target_writable() {
-    for (options, expected_settings) in [
-        ("defaults", ""),
-        ("nofail", "ProtectSystem=full ReadWritePaths=/"),
-    ] {
-        let fstab_line = format!("/dev/sdc /var/spool ext4 {options}");
-        let settings = generate_unit_settings("agent", "", &fstab_line, "agent");
-        assert_eq!(settings, expected_settings);
-    }
-}
-
-/// An open bug: the sandbox is wider than the store, because systemd would pin the disk of a narrower one.
-#[test]
-#[should_panic(expected = "the whole file system is writable")]
-fn known_issue_a_network_store_makes_no_other_directory_writable() {
-    let settings = generate_settings("ReadWritePaths=/remote/uploads");
-    assert!(
-        !settings.ends_with("ReadWritePaths=/"),
-        "the whole file system is writable"
-    );
 }
 
 #[test]
