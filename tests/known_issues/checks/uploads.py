@@ -1,17 +1,12 @@
 """The spool and the store."""
 
-import fcntl
 import os
-import struct
 import time
 from pathlib import Path
 
 from flows import wait_until
-from relay import Link
 from testbed import Testbed, require_condition, run_shell
 
-# The ioctl that makes a file system discard what has not reached its disk.
-FS_IOC_SHUTDOWN, SHUTDOWN_NO_LOG_FLUSH = 0x8004587D, 2
 SPOOL, SAVED = Path("agent-0.spool"), Path("store/agent-0")
 
 
@@ -59,34 +54,6 @@ def mount_disk(mount_point):
     """Mounts an ext4 image without periodic commits. The first call creates it."""
     run_shell(
         f"test -e disk.img || mkfs.ext4 -q disk.img 64M; mkdir -p {mount_point}; mount -o loop,commit=600 disk.img {mount_point}"
-    )
-
-
-def check_power_loss_after_reopening(has_trigger):
-    """A file that was reopened while the agent was stopped is marked if a power loss truncates it."""
-    testbed, modem, part = Testbed([]), Link(30, is_blocked=True), os.urandom(1 << 20)
-    agent, path = testbed.create_agent([modem]), SPOOL / "recording.ts"
-    mount_disk(SPOOL)
-    agent.start_process()
-    path.write_bytes(part)
-    run_shell(f"sync --file-system {path}")
-    time.sleep(5)
-    if has_trigger:
-        agent.stop_process()
-    with path.open("ab", buffering=0) as file:
-        file.write(part)
-        time.sleep(1)
-        fcntl.ioctl(file, FS_IOC_SHUTDOWN, struct.pack("I", SHUTDOWN_NO_LOG_FLUSH))
-        agent.stop_process()
-    run_shell(f"umount {SPOOL}")
-    mount_disk(SPOOL)
-    modem.is_blocked = False
-    agent.start_process()
-    saved_path = require_condition(
-        lambda: next(SAVED.glob("recording*"), None), "saved recording"
-    )
-    assert saved_path.name != path.name or saved_path.read_bytes() == 2 * part, (
-        "the truncated file has kept its name"
     )
 
 

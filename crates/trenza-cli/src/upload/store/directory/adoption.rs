@@ -111,11 +111,7 @@ impl Adoption<'_> {
         self.change_owner(&write_id_file(root, &store, WriteMode::Replace)?)?;
         // A gateway that is stopped now must refuse the earlier store at its next start.
         if self.state_directory.try_exists()? {
-            let pin = StoreClaim {
-                store: store.clone(),
-                marker: (record.pin.as_ref()).map_or_else(rand::random, |pin| pin.marker),
-                generation: 0,
-            };
+            let pin = record.build_claim(store.clone());
             let new_record = record.with_pin(&normalize_path(self.path)?, root, pin);
             self.change_owner(&new_record.write(self.state_directory)?)?;
         }

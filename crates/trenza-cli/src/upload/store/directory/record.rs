@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::ignore_not_found;
 use super::root_directory::{DirectoryId, RootDirectory};
 use super::space::is_out_of_space;
-use crate::upload::store::claim::StoreClaim;
+use crate::upload::store::claim::{StoreClaim, StoreId};
 
 pub const RECORD_NAME: &str = "upload-store";
 /// Releases without an ID file keep an empty directory `<marker>` here for each gateway, and
@@ -52,6 +52,15 @@ impl StoreRecord {
             directory_id: Some(root.id),
             generation: 0,
             conflict: self.conflict.clone(),
+        }
+    }
+
+    /// Returns this gateway's claim to `store`, without a generation.
+    pub fn build_claim(&self, store: StoreId) -> StoreClaim {
+        StoreClaim {
+            store,
+            marker: (self.pin.as_ref()).map_or_else(rand::random, |pin| pin.marker),
+            generation: 0,
         }
     }
 

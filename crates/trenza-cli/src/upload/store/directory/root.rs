@@ -208,6 +208,11 @@ impl StoreRoot {
         self.check_claims(&root, &store, record)?;
         if (record.pin.as_ref()).is_none_or(|pin| pin.store.id != store.id) {
             state.pinned_mount_id = None;
+            // An operator's decision is announced before the pin, for peers that start at the same time.
+            if store.epoch > 0 {
+                let claim = record.build_claim(store.clone());
+                (self.claims).set_own_claims([record.list_claims(), vec![claim]].concat());
+            }
         }
         state.pinned_mount_id.take_if(|id| *id != root.mount_id);
         if has_answers && (is_generation_due || state.pinned_mount_id.is_none()) {
@@ -307,12 +312,8 @@ fn begin_generation(
     store: StoreId,
     record: &StoreRecord,
 ) -> Result<StoreClaim> {
-    let marker = (record.pin.as_ref()).map_or_else(rand::random, |pin| pin.marker);
-    let generation = read_generation(root, &marker)?.saturating_add(1);
-    write_generation(root, &marker, generation)?;
-    Ok(StoreClaim {
-        store,
-        marker,
-        generation,
-    })
+    let mut claim = record.build_claim(store);
+    claim.generation = read_generation(root, &claim.marker)?.saturating_add(1);
+    write_generation(root, &claim.marker, claim.generation)?;
+    Ok(claim)
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use toml::toml;
 use trenza_cli::testbed::{Service, Testbed, Upload};
 
-use super::{run_shell, start_traced_gateway};
+use super::{run_shell, run_store_command, start_traced_gateway};
 use crate::operations::*;
 use crate::uploads::{find_upload_gateway, list_files};
 
@@ -200,6 +200,11 @@ fn assert_saved_beside_consumer(
     assert!(is_saved, "the consumer is taken for a restore");
 }
 
+fn copy_and_adopt(testbed: &Testbed, script: &str) {
+    run_shell(testbed, script);
+    run_store_command(&testbed.gateways[0], "adopt");
+}
+
 fn rename_file(path: &Path) -> std::io::Result<()> {
     fs::rename(path, path.with_extension("done"))
 }
@@ -207,7 +212,7 @@ fn rename_file(path: &Path) -> std::io::Result<()> {
 #[test]
 fn a_copy_is_adopted_while_a_consumer_removes_files() {
     assert_saved_beside_consumer(
-        |testbed| run_shell(testbed, COPY_SCRIPT),
+        |testbed| copy_and_adopt(testbed, COPY_SCRIPT),
         |path| fs::remove_file(path),
     );
 }
@@ -221,7 +226,7 @@ fn a_new_node_accepts_a_store_whose_mode_was_changed() {
 #[test]
 fn a_new_node_accepts_a_copy_that_another_has_adopted() {
     let adopt_copy = |testbed: &mut Testbed| {
-        run_shell(testbed, COPY_SCRIPT);
+        copy_and_adopt(testbed, COPY_SCRIPT);
         testbed.start().unwrap();
         run_successfully(&mut create_send_command(testbed, "second", b"1"));
         run_shell(testbed, "touch uploads/other/index");
@@ -231,26 +236,24 @@ fn a_new_node_accepts_a_copy_that_another_has_adopted() {
 
 #[test]
 fn a_copy_is_adopted_while_a_consumer_renames_files() {
-    assert_saved_beside_consumer(|testbed| run_shell(testbed, COPY_SCRIPT), rename_file);
+    assert_saved_beside_consumer(|testbed| copy_and_adopt(testbed, COPY_SCRIPT), rename_file);
 }
 
 #[test]
-#[should_panic(expected = "the consumer is taken for a restore")]
 fn a_copy_by_rsync_is_adopted_while_a_consumer_removes_files() {
     // `rsync` sets no mtime that is right to the second already.
     let script = "mv uploads original && find original -exec touch -d yesterday {} + &&
         rsync -a original/ uploads";
     assert_saved_beside_consumer(
-        |testbed| run_shell(testbed, script),
+        |testbed| copy_and_adopt(testbed, script),
         |path| fs::remove_file(path),
     );
 }
 
 #[test]
-#[should_panic(expected = "the consumer is taken for a restore")]
 fn a_copy_is_adopted_while_a_consumer_adds_files() {
     assert_saved_beside_consumer(
-        |testbed| run_shell(testbed, COPY_SCRIPT),
+        |testbed| copy_and_adopt(testbed, COPY_SCRIPT),
         |path| fs::write(path.with_extension("done"), "1"),
     );
 }
