@@ -37,6 +37,8 @@ const OBVIOUS_ELEVATION: Margin = Margin(0.0, 10.0);
 const MAX_SLOPE: f32 = 0.02;
 /// A rise of this many seconds may be a queue that the model missed because the rate fell.
 const LARGE_RISE: f32 = 0.03;
+/// An RTT below this share of the baseline, beyond any jitter, belongs to another route.
+const SHORTER_ROUTE_SHARE: f32 = 0.85;
 /// More noise than this comes from a radio link that stalls, not from jitter.
 const ERRATIC_NOISE: f32 = 0.007;
 /// The burst allowance is this multiple of the noise above `BURST_NOISE` (journal/video-on-traces.md).
@@ -251,6 +253,13 @@ impl Baseline {
             MAX_SLOPE * elapsed.min(RECENT_PERIOD)
         };
         Some(self.apply_measurement(self.pending, previous, max_change, rate))
+    }
+
+    /// Whether `rtt` is a new minimum that is far below a settled baseline.
+    pub fn is_shorter_route(&self, rtt: f32) -> bool {
+        rtt < self.get_minimum()
+            && rtt < SHORTER_ROUTE_SHARE * self.last_measurement.rtt - MAX_JITTER
+            && self.sample_count == NOISE_SAMPLE_COUNTS.1
     }
 
     /// Forgets the part of the baseline that was another sender's queue.

@@ -224,6 +224,10 @@ impl Model {
             self.competition.reset();
         }
         if !is_competing {
+            if self.baseline.is_shorter_route(rtt) {
+                // A window's acknowledgments arrive at once, and the new route's rate is unknown.
+                self.window.restart(now);
+            }
             let keeps_minimum = self.competition.is_suspected();
             self.baseline
                 .add_sample(now, delay, state.predicted_queue, rate, keeps_minimum);
