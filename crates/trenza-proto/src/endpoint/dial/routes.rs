@@ -186,6 +186,22 @@ impl Client {
         }
     }
 
+    /// Whether no link on the interface of `route` works, and a dial that does not rank below `dial`
+    /// is trying that route. One handshake shows whether the route works, and a modem without coverage
+    /// would queue the Initial packets of all the others in front of the data.
+    fn is_route_under_test(&self, core: &Core, dial: &Dial, route: FourTuple) -> bool {
+        let links = core.context.links.iter();
+        let mut links = links.filter(|(_, link)| link.route().interface == route.interface);
+        let mut dials = self.dials.active.iter();
+        dial.purpose == Purpose::Application
+            && links.all(|(_, link)| !link.is_working())
+            && dials.any(|other| {
+                other.purpose == Purpose::Application
+                    && other.class <= dial.class
+                    && other.attempts.iter().any(|attempt| attempt.route == route)
+            })
+    }
+
     /// The routes to `gateway` that `dial` may try and is not trying, in order.
     fn list_routes(
         &self,
@@ -244,6 +260,7 @@ impl Client {
                     .iter()
                     .any(|attempt| attempt.gateway == gateway && attempt.route == *route)
             })
+            .filter(|(_, route)| !self.is_route_under_test(core, dial, *route))
             .collect();
         routes.sort_by_key(|(stage, _)| *stage);
         routes
