@@ -172,7 +172,7 @@ impl Hedger {
         time.is_some_and(|time| time <= now)
     }
 
-    fn stop_hedging(&mut self) {
+    pub fn stop_hedging(&mut self) {
         (self.start_time, self.has_sent) = (None, false);
     }
 }

@@ -2,6 +2,7 @@
 
 mod attaching;
 mod confirmation;
+mod duplicate_backlog;
 mod failover;
 mod input;
 mod output;

@@ -48,6 +48,11 @@ impl<P> Stream<P> {
             if self.handle_overdue_primary(now, pipes) {
                 continue;
             }
+            if let Some(index) = self.find_duplicate_backlog(selection) {
+                self.hedger.stop_hedging();
+                self.close_attachment(now, pipes, index);
+                continue;
+            }
             match self.write_attachments(now, pipes, selection) {
                 Ok(timeout) => break timeout,
                 Err((index, error)) => self.handle_pipe_error(now, pipes, index, error),
