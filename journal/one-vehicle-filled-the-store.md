@@ -23,3 +23,9 @@ thus means refusing a lone recording that fits, for good. A cap of one half woul
 
 The two errors exclude each other. Whatever fraction f of the free space one file may take, a later file larger than the rest is refused, and so is a lone file larger than f. The first loses nothing and ends with a removal; the second lasts until the disk is replaced.
 An independent check of the upgrade, by a model, met the present rule's cost: a vehicle that had filled 60% of a store under 6fe6360 could add no file. The changelog's upgrade table now has that case.
+
+## Counting the incoming file
+
+The hole outweighs the refused recording, which stays on its vehicle. A vehicle's bytes with the new file may now be at most three times those that stay free, so f is 3/4.
+One half would refuse a lone file of 70% of the free space, which worked before, and 5/6 would admit the 7 MB file that blocked a 3 MB one in an 8 MiB store (`store_filled_by_one_file`).
+A file that exceeded the free space used to skip the share, and could then take the space of idle uploads; it no longer does.

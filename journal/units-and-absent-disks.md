@@ -60,3 +60,13 @@ Test: `a_path_below_a_system_directory_is_widened_too`.
 
 An independent check of the store fixes, by a model, lost the 5 files again on a host whose `/srv` is a network mount. The fallback's `ProtectSystem=full` kept `/usr` read-only, so the store was a bind mount.
 The generator now writes `ProtectSystem=no` if it needs both. Only file permissions then protect `/usr`, `/etc` and `/boot`. Test: `a_system_directory_stays_writable_beside_a_network_mount`.
+
+## Only the store or the spool
+
+The widening gave `ReadWritePaths=/` for any mount that the generator did not know as local, even a bind mount on `/srv`. It is gone. The generator now resets the list, and reads the paths from the configuration.
+
+Naming the store's path there would block the start on a silent server, and would miss a disk that is mounted after the reload. A root command therefore runs in the unit's mount namespace after the start, in the background.
+It remounts the store's mount point writable, or binds the store onto itself if it is on `/`, `/usr` or `/var`.
+
+Under systemd 252, `/srv/uploads` was writable and `/srv/other` was not; a replaced disk was followed, and refused until its adoption; and with a silent FUSE mount as the store, a reload and a restart took 1.6 s together.
+A store below a mount point still makes that file system writable, since its own bind mount would keep a replaced disk in use: `known_issue_a_store_below_a_mount_point_makes_no_other_directory_writable`.

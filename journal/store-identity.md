@@ -1,0 +1,31 @@
+# The store's identity
+
+**Problem.** A gateway accepted any copy of its store that looked finished, by its timestamps, and any emptied store. Eleven expected failures remained: some copies that `tar` had
+left unfinished looked complete, some complete ones looked unfinished for an hour, and a stopped gateway returned to the original. Several demanded opposite results for equal inputs.
+
+**Decision.** An operator says which directory is the store. The ID file is bound to its inode and birth time, so no copy is valid before `trenza store adopt`.
+
+| Option | Result |
+| --- | --- |
+| An ID alone | `tar` copies it |
+| Bind it to its own inode only | `cp -al` keeps that inode, so it is bound to the store's directory too |
+| The expected ID in the configuration | Each move needs an edit on every node, and the key blocks a rollback. The pin is in the state directory, and peers cover its loss |
+| Recreate a deleted ID file in the pinned directory | An emptied store equals one into which `tar` has begun to write, which is the lost-file case. It now needs a command |
+| Compare epochs alone between nodes | Two nodes with local stores of their own, as in the packaged configuration, would be rivals at the upgrade. Only stores with a common ancestor conflict, and the markers of earlier releases count as ancestors |
+| Generations as empty directories, as before | A consumer's `find -empty -delete` removes them, which had needed rules on timestamps. They are files now, overwritten in place |
+| A generation only at each start and mount | A clone taken weeks ago under a running gateway passes. One now also follows a receipt within 10 s |
+| Drop the check of `/etc/fstab` | A node without state or peers would use an original below its absent disk. The check stays, but follows `mountinfo` by path: without a mount ID from `statx`, every directory had counted as mounted |
+
+**A wrong guess.** At first a node announced only what it had pinned, and pinned only after its own query. When two nodes started together, the one on the original got an empty answer and gave a receipt,
+in the first run of `a_gateway_that_was_stopped_during_a_move_refuses_the_original`. An adopted ID is now announced at once.
+
+**Limits.** A gateway that missed a move and reaches no peer has the same inputs as one whose peers are merely down; refusing would stop uploads at every node failure.
+A restore over the store in use destroys files by itself. Both are in docs/stores.md.
+
+## S3
+
+An assembly was aborted if the sender left between two checks, and its test passed with either result. There is now one check, before each completion request, and any failure of it keeps the assembly.
+The test answers the first completion with 503 after the sender has gone, and counts the assemblies.
+
+Two cases stay. Some request must commit a file, which can change while that request is under way; deleting the object afterwards could destroy a file for which another attempt has a receipt.
+And a 200 with an opaque ETag, followed by a 404, is also what a proxy that discards writes answers, so it gets no receipt.
