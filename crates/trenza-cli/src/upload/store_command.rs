@@ -1,6 +1,7 @@
 //! `trenza store`: the operator's commands for a directory store (docs/stores.md).
 
 use std::io::{Write, stderr, stdout};
+use std::os::unix::fs::MetadataExt;
 
 use anyhow::{Context, Result, bail};
 use tokio::sync::watch;
@@ -50,12 +51,13 @@ pub async fn run(command: &StoreCommand) -> Result<()> {
             }
         }
     }
+    // The state directory may not exist before the gateway's first start.
+    let owner = (state_directory.metadata().ok())
+        .or_else(|| path.metadata().ok().filter(|store| store.uid() != 0));
     let adoption = Adoption {
         path,
         state_directory,
-        // The state directory may not exist before the gateway's first start.
-        owner: (state_directory.metadata())
-            .or_else(|_| fs_err::metadata(&config.tls.private_key))?,
+        owner: owner.map_or_else(|| fs_err::metadata(&config.tls.private_key), Ok)?,
         peer_claims,
     };
     let store = match command {

@@ -2,7 +2,7 @@
 
 pub mod changed_files;
 mod cost;
-mod directory_store;
+pub mod directory_store;
 
 use std::fs;
 use std::io::{Read, Write};

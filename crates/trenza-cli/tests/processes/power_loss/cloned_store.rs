@@ -5,6 +5,7 @@ use trenza_cli::testbed::Testbed;
 use super::Mount;
 use super::spool_disk::run_script;
 use crate::operations::*;
+use crate::uploads::directory_store::run_store_command;
 
 /// Takes every free block of the working directory's file system.
 const FILL_SCRIPT: &str = "fallocate -l 1G filler || true; sync -f .
@@ -110,6 +111,7 @@ fn an_original_that_was_emptied_after_the_move_is_refused() {
     mount_clone(&mut testbed);
     assert!(gives_receipt(&testbed, "second"));
     run_script(&store.directory, "find . -mindepth 1 -delete");
+    run_store_command(&testbed.gateways[0], "adopt");
     assert!(gives_receipt(&testbed, "third"));
     let script = "mkdir original; mount uploads.image original
         find original -mindepth 1 -delete; umount original";

@@ -52,7 +52,7 @@ fn create_store_command(gateway: &Node, subcommand: &str) -> Command {
     command
 }
 
-fn run_store_command(gateway: &Node, subcommand: &str) -> String {
+pub fn run_store_command(gateway: &Node, subcommand: &str) -> String {
     run_successfully(&mut create_store_command(gateway, subcommand))
 }
 

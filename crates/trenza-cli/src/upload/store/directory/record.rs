@@ -1,5 +1,6 @@
 //! The file in a gateway's state directory that pins its store.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Write};
@@ -29,8 +30,11 @@ pub struct StoreRecord {
     directory_id: Option<DirectoryId>,
     #[serde(default)]
     generation: u64,
-    /// The last claim of a peer that has excluded this gateway's directory.
+    /// The last claim of a peer or of `trenza store` that has excluded this gateway's directory.
     pub conflict: Option<StoreClaim>,
+    /// The marker of the first pin. Each failed attempt at that would otherwise leave a file in the store.
+    #[serde(skip)]
+    new_marker: OnceCell<[u8; 16]>,
 }
 
 impl StoreRecord {
@@ -51,7 +55,7 @@ impl StoreRecord {
             pin: Some(pin),
             directory_id: Some(root.id),
             generation: 0,
-            conflict: self.conflict.clone(),
+            ..self.clone()
         }
     }
 
@@ -59,8 +63,19 @@ impl StoreRecord {
     pub fn build_claim(&self, store: StoreId) -> StoreClaim {
         StoreClaim {
             store,
-            marker: (self.pin.as_ref()).map_or_else(rand::random, |pin| pin.marker),
+            marker: (self.pin.as_ref())
+                .map_or(*self.new_marker.get_or_init(rand::random), |pin| pin.marker),
             generation: 0,
+        }
+    }
+
+    /// Takes over a successor that `trenza store` has pinned in the file. This process may still see the
+    /// original, through a bind mount or an earlier `upload_store`.
+    pub fn load_successor(&mut self, state_directory: &Path) {
+        if let Ok(Self { pin: Some(pin), .. }) = Self::read(state_directory)
+            && (self.list_claims().iter()).all(|claim| claim.store.epoch < pin.store.epoch)
+        {
+            self.conflict = Some(pin);
         }
     }
 

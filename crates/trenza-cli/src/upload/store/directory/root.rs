@@ -187,6 +187,7 @@ impl StoreRoot {
                     .map_err(|error| anyhow!("{error:#}: run `trenza store adopt`"))?,
             ),
         };
+        record.load_successor(&self.state_directory);
         // The answers must be complete before they are checked.
         let has_answers = self.claims.has_first_query_ended();
         let path = normalize_path(&self.path)?;

@@ -179,3 +179,16 @@ fn a_snapshot_from_before_a_receipt_is_refused_without_a_restart_in_between() {
     wait_for_store_error(&testbed.gateways[0], "an earlier state");
     assert_upload_refused(&testbed, "an earlier state");
 }
+
+#[test]
+fn a_running_gateway_refuses_the_original_after_an_adoption_at_another_path() {
+    let mut testbed = create_backup();
+    (testbed.gateways[0].merge_config(toml::toml! { upload_store = "backup" })).unwrap();
+    run_store_command(&testbed.gateways[0], "adopt");
+    // A gateway follows an adoption within this time.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_upload_refused(&testbed, "has replaced it");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    run_shell(&testbed, "test -f backup/ambulance-001/second");
+}
