@@ -200,7 +200,7 @@ fn a_file_that_is_overwritten_with_its_mtime_restored_is_saved_with_its_new_cont
     let (mut testbed, spool) = create_spool_testbed();
     testbed.start().unwrap();
     for (name, offset) in [("sent", 0), ("unsent", 32 * MIB - 1)] {
-        let _ = fs::remove_dir_all(testbed.directory().join("uploads/.trenza"));
+        let _ = fs::remove_dir_all(testbed.directory().join("uploads/.trenza/v1"));
         let (path, mut content) = (spool.join(name), generate_bytes(32 * MIB));
         fs::write(&path, &content).unwrap();
         wait_for_parts(&testbed, 2);

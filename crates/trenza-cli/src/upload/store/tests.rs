@@ -138,11 +138,14 @@ fn open_only_file(directory: &TempDir) -> File {
         .unwrap()
 }
 
+/// Skips the files that identify the store.
 fn list_files(directory: &TempDir) -> Vec<String> {
     let entries = walkdir::WalkDir::new(directory).sort_by_file_name();
     let files = (entries.into_iter().flatten()).filter(|entry| entry.file_type().is_file());
     let to_relative = |path: &std::path::Path| path.strip_prefix(directory).unwrap().to_owned();
-    (files.map(|entry| to_relative(entry.path()).display().to_string())).collect()
+    (files.map(|entry| to_relative(entry.path()).display().to_string()))
+        .filter(|path| path != ".trenza/store.json" && !path.starts_with(".trenza/generations/"))
+        .collect()
 }
 
 #[tokio::test]
