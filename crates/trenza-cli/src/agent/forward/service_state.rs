@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::time::{Instant, sleep};
 use tracing::debug;
 use trenza::Connection;
 use trenza_wire::control::ServiceState;
@@ -15,8 +16,12 @@ use trenza_wire::control::ServiceState;
 use super::Forward;
 use crate::agent::subscription::{GatewayStates, Subscription, Target};
 
-/// How often a forward with traffic asks its dialer again to move. The dialer adds its own backoff.
-const DIVERSION_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a diverted forward looks for traffic.
+const TRAFFIC_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Each attempt to move costs a handshake, and all gateways may share the service. The time until the
+/// next one therefore doubles within these limits.
+const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// By connection ID. A replaced connection stays while it has flows.
 #[derive(Default)]
@@ -61,11 +66,12 @@ impl Forward {
     async fn follow_gateway(&self, connection: &Connection) -> Result<Infallible> {
         let mut subscription = Subscription::open(connection, &Target::from(&self.config)).await?;
         let mut states = GatewayStates::default();
+        let (mut move_time, mut move_interval) = (Instant::now(), Duration::ZERO);
         loop {
             let (previous, previous_traffic) = (states, self.counters.take_snapshot());
             tokio::select! {
                 result = subscription.wait_for_change() => states = result?,
-                () = tokio::time::sleep(DIVERSION_INTERVAL), if previous.diverts_connections() => {}
+                () = sleep(TRAFFIC_CHECK_INTERVAL), if previous.diverts_connections() => {}
             }
             (self.dialer).report_serving(connection.id(), !states.is_stopping);
             let entry = (connection.clone(), states);
@@ -77,7 +83,11 @@ impl Forward {
                     && traffic.opened_count != previous_traffic.opened_count;
             let has_failed = states.service == Some(ServiceState::Unhealthy)
                 && previous.service != states.service;
-            if states.diverts_connections() && (has_traffic || has_failed) {
+            if !states.diverts_connections() {
+                move_interval = Duration::ZERO;
+            } else if (has_traffic || has_failed) && move_time.elapsed() >= move_interval {
+                move_time = Instant::now();
+                move_interval = (2 * move_interval).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL);
                 self.dialer.report_diversion(connection.id());
             }
         }
