@@ -30,5 +30,6 @@ until it has a `health_check`. So is a service that answers and closes without r
   reports show as healthy. Three failures in 15 s now make the vehicle `degraded` too.
 - **A stall across a restart of the agent counted from the restart.** The agent could store the time of its last confirmation, but that
   needs a write to flash every second, and a right clock. The gateway already has the last heartbeat, so it joins the two parts.
+  The first version counted a restart of 1 s as a stall if the vehicle also changed its node, whose copy of a healthy row is up to 6 s old.
 - **A feed stayed `late` for up to 13 s after a refusal,** because the next stream had to outlast the refused one. Pending connection
   attempts are measured where they are made, so that rule remains only for ICMP errors on UDP flows.

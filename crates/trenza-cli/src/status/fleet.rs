@@ -64,6 +64,10 @@ impl VehicleStatus {
         self.get_feed_age_ms().is_some() && state == Some(ServiceState::Unverified)
     }
 
+    pub fn is_timely(&self) -> bool {
+        matches!(self.state, VehicleState::Degraded | VehicleState::Healthy)
+    }
+
     /// The start of the stall that lasted at the time of the report. It may have begun on another node.
     pub fn find_stall_start(&self) -> Option<i64> {
         let stall = self.report.as_ref()?.stalls.first();

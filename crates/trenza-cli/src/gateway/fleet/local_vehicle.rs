@@ -156,10 +156,14 @@ impl LocalVehicle {
         let status = &mut self.status;
         if let Some(row) = self.previous_row.take() {
             let restart_time_ms = time_ms - report.uptime_ms.unwrap_or(0).cast_signed();
-            // This node's own status has later heartbeats than its row, which is refreshed rarely.
-            let is_newer = status.evidence_time_ms > row.evidence_time_ms.max(row.report_time_ms);
-            let previous = if is_newer { &*status } else { &*row };
-            status.interruption_time_ms = find_interruption(previous, restart_time_ms);
+            // A row is refreshed rarely while its feed is timely, and then lacks the last heartbeats.
+            let has_heartbeats =
+                status.evidence_time_ms >= row.evidence_time_ms.max(row.report_time_ms);
+            status.interruption_time_ms = match has_heartbeats {
+                true => find_interruption(status, restart_time_ms),
+                false if row.is_timely() => None,
+                false => find_interruption(&row, restart_time_ms),
+            };
         }
         if let Some(start_ms) = status.interruption_time_ms {
             add_restart_stall(&mut report, time_ms, start_ms);
@@ -295,6 +299,26 @@ mod tests {
         vehicle.prepare_report(&report, || row.map(Arc::new));
         vehicle.record_report(109_000, report.into());
         find_feed_time(now_ms, &vehicle.status, vehicle.evidence_time_ms).is_some()
+    }
+
+    #[test]
+    fn another_nodes_row_dates_an_interruption_only_if_it_shows_a_fault() {
+        for (state, expected) in [
+            (VehicleState::Healthy, None),
+            (VehicleState::Stalled, Some(100_000)),
+        ] {
+            let row = VehicleStatus {
+                state,
+                report: Some(create_report(Some(60_000)).into()),
+                report_time_ms: Some(100_000),
+                ..VehicleStatus::default()
+            };
+            let (mut vehicle, mut report) = (LocalVehicle::default(), create_report(Some(100)));
+            report.instance = 1;
+            vehicle.prepare_report(&report, || Some(row.into()));
+            vehicle.record_report(105_000, report.into());
+            assert_eq!(vehicle.status.interruption_time_ms, expected);
+        }
     }
 
     #[test]

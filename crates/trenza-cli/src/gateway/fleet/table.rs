@@ -171,7 +171,8 @@ fn inherit_report(new: VehicleStatus, old: &VehicleStatus) -> VehicleStatus {
         links: Arc::clone(&old.links),
         report: old.report.clone(),
         report_time_ms: old.report_time_ms,
-        evidence_time_ms: old.evidence_time_ms,
+        // A timely row lacks the latest heartbeats.
+        evidence_time_ms: (old.is_timely().then_some(new.packet_time_ms)).or(old.evidence_time_ms),
         interruption_time_ms: old.interruption_time_ms,
         ..new
     }
