@@ -17,7 +17,7 @@ use trenza::{Class, Connection, RecvStream};
 use self::monitor::Monitor;
 use super::Agent;
 use crate::config::AgentConfig;
-use crate::protocol::{Refusal, Request, Stream, find_error_code, write_message};
+use crate::protocol::{Request, Stream, write_message};
 use crate::state_file::StateFile;
 use crate::status::{MonthlyUsage, RealtimeStatus, VehicleReport};
 
@@ -58,14 +58,6 @@ impl Reporter {
     pub fn get_usage(&self) -> MonthlyUsage {
         self.monitor.lock().unwrap().usage.get_recent_months()
     }
-}
-
-/// What the gateway of one connection has been told.
-#[derive(Default)]
-struct HeartbeatState {
-    is_accepted: AtomicBool,
-    /// Whether the latest acknowledged report has a feed.
-    is_expected: AtomicBool,
 }
 
 impl Agent {
@@ -157,10 +149,10 @@ impl Agent {
             let id = connection.as_ref().map(Connection::id);
             let report = async {
                 if let Some(connection) = &connection {
-                    let state = HeartbeatState::default();
+                    let has_reported_feed = AtomicBool::default();
                     tokio::select! {
-                        () = self.report_until_refused(connection, &state) => {}
-                        _ = self.send_heartbeats(connection, &state) => {}
+                        () = self.send_reports(connection, &has_reported_feed) => {}
+                        _ = self.send_heartbeats(connection, &has_reported_feed) => {}
                     }
                 }
                 std::future::pending().await
@@ -178,19 +170,15 @@ impl Agent {
     }
 
     /// Sends none while the feed is late, so at most a few are in flight.
-    async fn send_heartbeats(&self, connection: &Connection, state: &HeartbeatState) {
+    async fn send_heartbeats(&self, connection: &Connection, has_reported_feed: &AtomicBool) {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let (feed, uptime_ms) = {
                 let sample = self.reporter.sample.borrow();
                 (sample.feed.clone(), sample.uptime_ms.unwrap_or(0))
             };
-            let is_needed = feed.age_ms.is_some() || state.is_expected.load(Relaxed);
-            if !is_needed
-                || feed.late
-                || !state.is_accepted.load(Relaxed)
-                || connection.is_stalled()
-            {
+            let is_needed = feed.age_ms.is_some() || has_reported_feed.load(Relaxed);
+            if !is_needed || feed.late || connection.is_stalled() {
                 continue;
             }
             let instance = self.reporter.instance;
@@ -207,23 +195,15 @@ impl Agent {
         }
     }
 
-    /// Keeps one report in flight at a time, so that none queue up during an outage. A gateway of
-    /// version 1 refuses the first.
-    async fn report_until_refused(&self, connection: &Connection, state: &HeartbeatState) {
+    /// Keeps one report in flight at a time, so that none queue up during an outage.
+    async fn send_reports(&self, connection: &Connection, has_reported_feed: &AtomicBool) {
         let mut samples = self.reporter.sample.subscribe();
         self.update_sample();
         loop {
             let (report, send_time) = (self.build_report(), Instant::now());
             let result = self.send_report(connection, &report).await;
             let has_failed = result.is_err();
-            (state.is_expected).store(report.feed.age_ms.is_some(), Relaxed);
-            let is_refused = async {
-                let result = async { Ok(result?.read(&mut [0]).await?) }.await;
-                (state.is_accepted).fetch_or(matches!(result, Ok(Some(1))), Relaxed);
-                result.is_err_and(|error| {
-                    find_error_code(&error) == Some(Refusal::InvalidRequest as u64)
-                })
-            };
+            has_reported_feed.store(report.feed.age_ms.is_some(), Relaxed);
             let is_due = |sample: &VehicleReport| {
                 let (min_s, max_s) = select_intervals_s(sample);
                 let interval_s = match has_failed || has_changed(&report, sample) {
@@ -233,11 +213,8 @@ impl Agent {
                 };
                 send_time.elapsed().as_secs() >= interval_s.into()
             };
-            tokio::select! {
-                biased;
-                true = is_refused => return,
-                _ = samples.wait_for(is_due) => {}
-            }
+            // Dropping `result` earlier would cost a packet that stops the gateway's answer.
+            drop(samples.wait_for(is_due).await);
         }
     }
 
@@ -252,7 +229,7 @@ impl Agent {
         report
     }
 
-    /// Returns once the gateway has acknowledged `report`. A refusal may follow on the result.
+    /// Returns once the gateway has acknowledged `report`.
     async fn send_report(
         &self,
         connection: &Connection,

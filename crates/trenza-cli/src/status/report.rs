@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use trenza_wire::control::ServiceState;
 
 use super::LinkState;
@@ -111,16 +111,10 @@ pub struct Stall {
     pub duration_ms: u64,
 }
 
-/// The status of a gateway of version 1 has fractions.
-fn deserialize_rounded<'a, D: Deserializer<'a>>(deserializer: D) -> Result<u32, D::Error> {
-    f64::deserialize(deserializer).map(|value| value.round() as u32)
-}
-
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default)]
 pub struct VehicleLinkStatus {
     /// The agent's name for the link, or its public IP address if the agent sends no reports.
-    #[serde(alias = "remote")]
     pub name: String,
     pub state: LinkState,
     /// What is wrong with the link.
@@ -136,7 +130,6 @@ pub struct VehicleLinkStatus {
     /// For a backup link, which is probed rarely, the time from its latest packet to the report.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub answer_age_ms: Option<u64>,
-    #[serde(deserialize_with = "deserialize_rounded")]
     pub rtt_ms: u32,
     pub loss_rate: f32,
     /// From the vehicle.
@@ -200,14 +193,5 @@ mod tests {
         let link = &serde_json::from_str::<VehicleReport>(&json).unwrap().links[0];
         assert_eq!(link.name, "módem\u{fffd}[2J\u{fffd}\u{fffd}");
         assert_eq!(link.reason.as_ref().unwrap().len(), MAX_TEXT_LENGTH);
-    }
-
-    #[test]
-    fn a_link_in_the_status_of_a_version_1_gateway_is_read() {
-        let json = r#"{"state":"healthy","backup":false,"remote":"192.0.2.1:4000","rtt_ms":9.575,
-            "loss_rate":0.0,"capacity_bits_per_s":1,"sent_bytes":2,"received_bytes":3,
-            "failure_count":0,"receive_bits_per_s":4,"send_bits_per_s":5}"#;
-        let link: VehicleLinkStatus = serde_json::from_str(json).unwrap();
-        assert_eq!((link.name.as_str(), link.rtt_ms), ("192.0.2.1:4000", 10));
     }
 }
