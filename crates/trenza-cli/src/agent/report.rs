@@ -30,10 +30,14 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const REGULAR_INTERVALS_S: (u16, u16) = (1, 5);
 /// The same while the feed is late, and its age changes fast.
 const LATE_INTERVALS_S: (u16, u16) = (1, 3);
+/// The same without a feed or other traffic. This costs about 10 MB a month.
+const IDLE_INTERVALS_S: (u16, u16) = (1, 300);
 /// The same while only a backup link works, which may be billed by the byte.
 const METERED_INTERVALS_S: (u16, u16) = (5, 30);
 /// The same without a feed. This costs about 1 MB a month.
 const IDLE_METERED_INTERVALS_S: (u16, u16) = (5, 3600);
+/// Probes and reports alone stay below this rate, over all links and both directions.
+const MAX_IDLE_BITS_PER_S: u64 = 32_000;
 
 pub struct Reporter {
     monitor: Mutex<Monitor>,
@@ -278,8 +282,12 @@ fn select_intervals_s(sample: &VehicleReport) -> (u16, u16) {
         .links
         .iter()
         .any(|link| link.is_working() && !link.backup);
+    let rates =
+        (sample.links.iter()).flat_map(|link| [link.receive_bits_per_s, link.send_bits_per_s]);
+    let is_idle = rates.map(u64::from).sum::<u64>() < MAX_IDLE_BITS_PER_S;
     match (has_regular_link, sample.feed.age_ms) {
         (true, _) if sample.feed.late => LATE_INTERVALS_S,
+        (true, None) if is_idle => IDLE_INTERVALS_S,
         (true, _) => REGULAR_INTERVALS_S,
         (false, Some(_)) => METERED_INTERVALS_S,
         (false, None) => IDLE_METERED_INTERVALS_S,
@@ -289,11 +297,20 @@ fn select_intervals_s(sample: &VehicleReport) -> (u16, u16) {
 /// Whether the vehicle's state may differ. A dead modem that keeps restarting is no change.
 fn has_changed(old: &VehicleReport, new: &VehicleReport) -> bool {
     let summarize = |report: &VehicleReport| {
-        let links = Vec::from_iter(report.links.iter().map(|link| link.is_working()));
+        let links = Vec::from_iter(
+            report
+                .links
+                .iter()
+                .map(|link| link.is_working().then_some(link.reason.is_some())),
+        );
         (
             report.feed.late,
             report.feed.age_ms.is_some(),
-            report.feed.error.is_some(),
+            report.feed.error.clone(),
+            report.feed.service_state,
+            report.certificate_expires_soon,
+            // The gateway computes the date of expiry, which a renewal changes.
+            report.certificate_expires_in_s / 86_400,
             report.warnings.len(),
             report.stall_count,
             links,

@@ -218,12 +218,16 @@ fn an_idle_vehicle_on_a_metered_link_reports_only_changes() {
             .as_u64()
             .unwrap()
     };
+    let records = testbed.connect(0, Service::Records).unwrap();
+    let traffic = Feed::start(&records.client, &records.server, FeedRate::MONITOR).unwrap();
     sleep(Duration::from_secs(5));
     let (report_time, metered_bytes) = (get_report_time(&testbed), get_metered_bytes(&testbed));
     wait_until("another report", || {
         get_report_time(&testbed) != report_time
     });
     assert!(get_metered_bytes(&testbed) - metered_bytes < 500);
+    drop((traffic, records));
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/report/interval_s", 300);
 
     set_outages(&mut testbed, &[0, 1, 2], &Direction::BOTH);
     wait_for_status(
