@@ -20,8 +20,13 @@ These options were reasoned about, not built and compared.
 **A mistake.** Each configuration of a service first had its own check. After a reload that removed a wrong URL, open feeds
 stayed `late` under the old one. A reload that keeps the address now keeps the monitor.
 
-**What is lost.** A hung local service with one connection for each message was `late` in most cases. It is now `unverified`
+**A second mistake.** New connections first moved to any instance that was not itself unhealthy, also to a stopped or absent one.
+That lost 144 to 288 of 300 messages whose program had closed. Remembering refusals would still lose those of the first move, so the
+other instance must now answer a SYN first. The probe resets before the handshake's last ACK, and the service accepts nothing.
+
+**What is lost.** A hung local service whose clients reset each unread request was `late` in most cases, and is now `unverified`
 until it has a `health_check`. So is a service that answers and closes without reading, which a correct HTTP server also does.
+Unread requests on two open connections are a measurement; they were deleted with the rest at first, and count again.
 
 ## Other wrong answers
 

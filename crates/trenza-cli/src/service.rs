@@ -2,6 +2,7 @@
 
 mod delay_notices;
 mod health;
+mod health_probe;
 mod monitor;
 mod plain;
 mod proxy_header;

@@ -16,7 +16,7 @@ pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Capability {
-    /// [`Message::Subscribe`] and [`Message::State`].
+    /// [`Message::Subscribe`], [`Message::Probe`] and their answers.
     ServiceStates,
     /// A capability of a later release.
     #[serde(other)]
@@ -48,6 +48,18 @@ pub enum Message {
     /// A draining gateway is about to exit, and takes no further streams. Until then, it serves an
     /// agent that no other gateway accepts.
     Stopping,
+    /// Asks whether the instance that would get a new connection accepts one.
+    Probe {
+        /// The service's name.
+        service: String,
+    },
+    /// The answer to [`Message::Probe`].
+    ProbeResult {
+        /// The service's name.
+        service: String,
+        /// `None` if that is unknown.
+        is_accepting: Option<bool>,
+    },
     /// A message of a later release. [`Decoder`] never returns it.
     #[serde(other)]
     Unknown,

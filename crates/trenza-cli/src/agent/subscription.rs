@@ -83,14 +83,33 @@ impl Subscription {
             }
         }
     }
+
+    async fn wait_for_probe_result(&mut self) -> Result<Option<bool>> {
+        loop {
+            if let Message::ProbeResult { is_accepting, .. } =
+                self.control.receive_message().await?
+            {
+                return Ok(is_accepting);
+            }
+        }
+    }
 }
 
-/// Whether the gateway of `connection` says that new connections to `target` should go elsewhere.
+/// Whether a forward whose present gateway still takes its connections should stay there rather than
+/// move to that of `connection`.
 pub async fn is_diverted(connection: &Connection, target: &Target) -> bool {
     let query = async {
         let mut subscription = Subscription::open(connection, target).await?;
-        subscription.wait_for_change().await
+        let service = target.service.to_string();
+        subscription
+            .control
+            .send_message(&Message::Probe { service })
+            .await?;
+        let states = subscription.wait_for_change().await?;
+        let is_refusing = subscription.wait_for_probe_result().await? == Some(false);
+        anyhow::Ok(states.diverts_connections() || is_refusing)
     };
+    // A gateway without a control stream fails the query.
     let result = tokio::time::timeout(QUERY_TIMEOUT, query).await;
-    matches!(result, Ok(Ok(states)) if states.diverts_connections())
+    !matches!(result, Ok(Ok(false) | Err(_)))
 }

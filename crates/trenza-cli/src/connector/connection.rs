@@ -50,7 +50,14 @@ async fn serve_stream(
     } = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await? {
         GatewayRequest::Watch => return announce_services(&context, &mut stream).await,
         GatewayRequest::Control => {
-            match Box::pin(context.services.notices.states.export_states(stream)).await? {}
+            match Box::pin(
+                context
+                    .services
+                    .notices
+                    .states
+                    .export_states(&context.services, stream),
+            )
+            .await? {}
         }
         GatewayRequest::Relay(header) => header,
     };

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
+use tokio_util::task::TaskTracker;
 use trenza::{Class, Connection};
 
 use super::state_table::StateTable;
@@ -98,6 +99,8 @@ pub struct NoticeHistory {
     latest: Option<(Instant, Duration)>,
     /// Since when connection attempts have had no answer, and when that was last seen.
     silence: Option<(Instant, Instant)>,
+    /// Holds a token for each open connection whose only request is unread.
+    pub unread_requests: TaskTracker,
 }
 
 impl NoticeHistory {

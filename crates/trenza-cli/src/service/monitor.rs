@@ -35,6 +35,8 @@ pub enum Measurement {
     Read,
     /// They have been unread for this time.
     Unread(Duration),
+    /// Likewise for one unanswered request, which a service that only sends need not read.
+    UnreadRequest(Duration),
 }
 
 pub struct ServiceMonitor {
@@ -159,8 +161,18 @@ impl ServiceMonitor {
         sleep(NOTICE_INTERVAL).await;
         let subject = Subject::new(self.name.as_str(), Some(&vehicle.name));
         let mut publisher = self.notices.states.create_publisher(StateSource::Local);
+        let requests =
+            vehicle.update_notices(&self.name, |history| history.unread_requests.clone());
         loop {
-            let (measurement, interval) = take_sample();
+            let (mut measurement, interval) = take_sample();
+            let mut _token = None;
+            if let Measurement::UnreadRequest(delay) = measurement {
+                _token = Some(requests.token());
+                // Two unread messages count alike on one connection and on two.
+                if requests.len() > 1 {
+                    measurement = Measurement::Unread(delay);
+                }
+            }
             if let Measurement::Unread(delay) = measurement {
                 self.report_delay(vehicle, delay);
             }
@@ -169,7 +181,7 @@ impl ServiceMonitor {
                 (_, Measurement::Unread(_)) => ServiceState::Blocked,
                 (ServiceState::Healthy, _) => ServiceState::Healthy,
                 (_, Measurement::Read) => ServiceState::Reading,
-                (state, Measurement::Unknown) => state,
+                (state, _) => state,
             };
             publisher.set_state(&subject, Some(state));
             sleep(interval).await;

@@ -87,6 +87,9 @@ impl ReadDelay {
         let has_read = self.read_offset > previous_offset || self.latest == Measurement::Read;
         Ok(match self.writes.front().filter(|(_, time)| *time < now) {
             Some((_, time)) if is_feed => Measurement::Unread(now - *time),
+            Some((_, time)) if read_tcp_info(self.descriptor)?.tcpi_data_segs_in == 0 => {
+                Measurement::UnreadRequest(now - *time)
+            }
             None if unread_length.is_some() && has_read => Measurement::Read,
             _ => Measurement::Unknown,
         })
@@ -132,7 +135,10 @@ mod tests {
         socket.write_all(b"request").await.unwrap();
         for time in [start, start + Duration::from_secs(5)] {
             let measurement = sample_after_acknowledgment(&mut delay, time).await;
-            assert_eq!(measurement, Measurement::Unknown);
+            assert!(!matches!(
+                measurement,
+                Measurement::Read | Measurement::Unread(_)
+            ));
             socket.shutdown().await.unwrap();
         }
     }
@@ -150,7 +156,7 @@ mod tests {
                 (5, 5, Measurement::Read),
                 (0, 0, Measurement::Read),
                 (5, 0, Measurement::Read),
-                (0, 0, Measurement::Unknown),
+                (0, 0, Measurement::UnreadRequest(Duration::from_secs(1))),
                 (5, 0, Measurement::Unread(Duration::from_secs(2))),
                 (0, 10, Measurement::Read),
             ] {

@@ -9,14 +9,19 @@ use std::hash::Hash;
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::Notify;
 use trenza::Connection;
 use trenza_wire::control::{Message, ServiceState, Subject};
 
+use super::Services;
 use crate::connector::protocol::GatewayRequest;
 use crate::protocol::{ControlStream, Stream};
+
+/// How often each connector's service is probed while that of any connector diverts connections.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Where a state was measured.
 #[derive(Clone, Copy, PartialEq)]
@@ -77,8 +82,24 @@ impl StateTable {
         entry.map(|(_, state)| *state)
     }
 
+    /// Whether new connections to `service` may go to `source`, whose latest probe gave `probe_result`.
+    /// While one instance diverts connections, they stay there until another is known to accept them.
+    pub fn is_eligible(
+        &self,
+        service: &str,
+        source: StateSource,
+        probe_result: Option<bool>,
+    ) -> bool {
+        let sources = self.list_diverting_sources(service);
+        sources.is_empty() || probe_result.unwrap_or(sources.contains(&source))
+    }
+
     /// Sends every local state on the control stream `stream`, and then each change.
-    pub async fn export_states(self: &Arc<Self>, stream: Stream) -> Result<Infallible> {
+    pub async fn export_states(
+        self: &Arc<Self>,
+        services: &Services,
+        stream: Stream,
+    ) -> Result<Infallible> {
         let mut control = ControlStream::start(stream).await?;
         let mut subscriber = self.create_subscriber();
         subscriber.add_subject(None);
@@ -90,25 +111,61 @@ impl StateTable {
             }
             tokio::select! {
                 changed = subscriber.wait_for_changes() => subjects = changed,
-                result = control.receive_message() => drop(result?),
+                result = control.receive_message() => if let Message::Probe { service } = result? {
+                    let is_accepting = services.probe_service(&service).await;
+                    control.send_message(&Message::ProbeResult { service, is_accepting }).await?;
+                },
             }
         }
     }
 
     /// Opens a control stream to a connector, and holds its states while that stream lasts.
+    /// `record_probe` gets each service's probe results, and `None` when they no longer apply.
     pub async fn import_states(
         self: &Arc<Self>,
         connection: &Connection,
         source: StateSource,
+        record_probe: impl Fn(&str, Option<bool>),
     ) -> Result<Infallible> {
         let stream = Stream::open(connection, &GatewayRequest::Control).await?;
         let mut control = ControlStream::start(stream).await?;
         let mut publisher = self.create_publisher(source);
+        // For each of the connector's services, whether a probe awaits its result.
+        let mut pending_probes = HashMap::<String, bool>::new();
+        let mut timer = tokio::time::interval(PROBE_INTERVAL);
         loop {
-            if let Message::State { subject, state } = control.receive_message().await? {
-                publisher.set_state(&subject, state);
+            tokio::select! {
+                result = control.receive_message() => match result? {
+                    Message::State { subject, state } => {
+                        publisher.set_state(&subject, state);
+                        pending_probes.entry(subject.service).or_default();
+                    }
+                    Message::ProbeResult { service, is_accepting } => {
+                        record_probe(&service, is_accepting);
+                        pending_probes.insert(service, false);
+                    }
+                    _ => {}
+                },
+                _ = timer.tick() => for (service, is_pending) in &mut pending_probes {
+                    if self.list_diverting_sources(service).is_empty() {
+                        record_probe(service, None);
+                    } else if !std::mem::replace(is_pending, true) {
+                        control.send_message(&Message::Probe { service: service.clone() }).await?;
+                    }
+                },
             }
         }
+    }
+
+    fn list_diverting_sources(&self, service: &str) -> Vec<StateSource> {
+        let states = self.states.lock().unwrap();
+        let entries = states
+            .get(&Subject::new(service, None))
+            .into_iter()
+            .flat_map(BTreeMap::values);
+        Vec::from_iter(
+            entries.filter_map(|(source, state)| state.diverts_connections().then_some(*source)),
+        )
     }
 
     fn notify_subscribers(&self, subject: &Subject) {

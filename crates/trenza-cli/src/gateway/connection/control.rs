@@ -29,7 +29,15 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
         tokio::task::consume_budget().await;
         tokio::select! {
             result = control.receive_message() => {
-                let Message::Subscribe { service } = result? else { continue };
+                let service = match result? {
+                    Message::Subscribe { service } => service,
+                    Message::Probe { service } => {
+                        let is_accepting = Some(Box::pin(probe_service(node, vehicle, &service)).await?);
+                        control.send_message(&Message::ProbeResult { service, is_accepting }).await?;
+                        continue;
+                    }
+                    _ => continue,
+                };
                 ensure!(
                     services.len() < MAX_SUBSCRIPTION_COUNT,
                     "a control stream has more than {MAX_SUBSCRIPTION_COUNT} subscriptions"
@@ -61,4 +69,16 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
             }
         }
     }
+}
+
+/// A direct service must answer the probe. One behind connectors needs only a connected one.
+async fn probe_service(node: &Node, vehicle: &str, service: &str) -> Result<bool> {
+    let (name, connectors) = (
+        Name::try_from(service.to_owned())?,
+        &node.connector_services,
+    );
+    Ok(match connectors.has_service(&name) {
+        true => connectors.select_address(&name, vehicle).is_some(),
+        false => node.services.probe_service(service).await == Some(true),
+    })
 }

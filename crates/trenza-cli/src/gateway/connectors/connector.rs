@@ -4,7 +4,7 @@
 //! It ends a silent one only if another connector can take over. Otherwise its streams try every
 //! gateway, and end when none has reached it (journal/icmp-error-for-a-live-connector.md).
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
@@ -55,6 +55,7 @@ pub struct Connector {
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub struct Preference {
     is_responsive: bool,
+    is_eligible: bool,
     has_service: bool,
     is_listed: bool,
 }
@@ -93,6 +94,8 @@ struct State {
     /// The processes that are known to have ended, newest first. Silence does not prove that.
     ended_instances: VecDeque<InstanceId>,
     last_error: Option<String>,
+    /// By service, whether it accepts connections. They exist only during a diversion.
+    probe_results: HashMap<String, Option<bool>>,
 }
 
 impl Connector {
@@ -155,6 +158,11 @@ impl Connector {
         self.inspect_state(|state| {
             (!state.is_port_closed).then_some(Preference {
                 is_responsive: !state.is_stalled,
+                is_eligible: self.monitor.dialer.settings.notices.states.is_eligible(
+                    service.as_str(),
+                    StateSource::Connector(self.address()),
+                    state.probe_results.get(service.as_str()).copied().flatten(),
+                ),
                 has_service: state
                     .announcement
                     .as_ref()?
@@ -242,9 +250,14 @@ impl Monitor {
         connection.set_default_class(Class::Realtime);
         let states = &self.dialer.settings.notices.states;
         let source = StateSource::Connector(self.dialer.address);
+        let record_probe = |service: &str, result| {
+            self.update_state(|state| {
+                state.probe_results.insert(service.to_owned(), result);
+            })
+        };
         let result = tokio::select! {
             // A connector without a control stream still works, and its services are unverified.
-            Ok(never) = states.import_states(&connection, source) => match never {},
+            Ok(never) = states.import_states(&connection, source, record_probe) => match never {},
             result = self.read_announcements(&connection) => result,
             result = self.detect_stalls(&connection) => result,
         };

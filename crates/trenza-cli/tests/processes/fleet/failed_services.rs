@@ -215,7 +215,7 @@ fn check_status_with_half_closing_service(waits_for_fin: bool) {
 }
 
 #[test]
-fn a_hung_service_whose_clients_send_one_request_each_is_unverified() {
+fn a_hung_service_is_unverified_only_while_its_clients_reset_each_request() {
     let testbed = start_clean_testbed(1, 1);
     let mut open_sockets = Vec::new();
     for (timeout_ms, is_reset) in [(100, true), (1500, true), (1000, false)] {
@@ -226,12 +226,14 @@ fn a_hung_service_whose_clients_send_one_request_each_is_unverified() {
             server.peek(&mut [0]).unwrap();
             sleep(Duration::from_millis(timeout_ms));
             let status = get_status(&testbed.agents[0]);
-            assert_eq!(status["realtime"]["service_state"], "unverified");
+            assert!(!is_reset || status["realtime"]["service_state"] == "unverified");
             (socket2::SockRef::from(&client).set_linger(Some(Duration::ZERO))).unwrap();
             open_sockets.extend((!is_reset).then_some(client));
             open_sockets.push(server);
         }
     }
+    wait_for_service_state(&testbed, "blocked");
+    wait_until("a late feed", || is_agent_late(&testbed));
 }
 
 #[test]

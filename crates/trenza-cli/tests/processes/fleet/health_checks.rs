@@ -112,6 +112,41 @@ fn new_connections_leave_a_failing_connectors_service_and_its_feed_is_late() {
 }
 
 #[test]
+fn new_connections_stay_until_the_other_instance_accepts_them() {
+    for (has_connectors, name) in [(false, "other"), (false, "monitor"), (true, "monitor")] {
+        let (mut testbed, servers) = start_checked_services(2, has_connectors);
+        let index = testbed.connect(0, Service::Monitor).unwrap().gateway_index;
+        let address = format!("{}:30002", testbed.ip());
+        let other =
+            (testbed.connectors.get_mut(1 - index)).unwrap_or(&mut testbed.gateways[1 - index]);
+        other.remove_config_key("services").unwrap();
+        (other.merge_config(toml! { services = [{ name = name, tcp = (address.clone()) }] }))
+            .unwrap();
+        other.send_signal(Signal::HUP).unwrap();
+        servers[index].status_code.store(503, Relaxed);
+        let start = Instant::now();
+        while start.elapsed() < Duration::from_secs(5) {
+            assert_eq!(
+                testbed.connect(0, Service::Monitor).unwrap().gateway_index,
+                index
+            );
+        }
+        if has_connectors {
+            let listener = TcpListener::bind(address).unwrap();
+            listener.set_nonblocking(true).unwrap();
+            sleep(Duration::from_secs(2));
+            assert!(listener.accept().is_err(), "the service has seen a probe");
+            let mut clients = Vec::new();
+            wait_until("a connection to the other instance", || {
+                clients.push(testbed.dial(0, Service::Monitor).unwrap());
+                sleep(Duration::from_millis(200));
+                listener.accept().is_ok()
+            });
+        }
+    }
+}
+
+#[test]
 fn a_service_whose_every_instance_fails_still_gets_connections() {
     for (instance_count, has_connectors) in [(1, false), (2, false), (2, true)] {
         let (testbed, servers) = start_checked_services(instance_count, has_connectors);
