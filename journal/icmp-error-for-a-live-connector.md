@@ -34,7 +34,7 @@ not built: it needs a further open port without authentication.
 A second check, by a model, agrees by reasoning. During such a filter no packet of the connector arrives, so a reset within a second of a crash and
 survival of 3 s exclude each other. A TCP connection would not settle it either, since a filter can reject that with a reset.
 
-## The error now ends a connector only if another can take over
+## Withdrawn: the error ends a connector only if another can take over
 
 A fast reset helps a feed only if its next connection has somewhere to go. Without another connector, delivery resumes when the connector is back, and the new instance ID then
 resets the old streams anyway. So the error now only stops new sessions, and the streams end through their own rule: no gateway has reached the connector for 15 s.
@@ -54,7 +54,15 @@ Two gateways on loopback, SIGKILL of the connector, three runs each; seconds fro
 | Ignoring the error until the timeout | New connections would join the dead process's session for 5 s, and lose their messages. Found by reasoning; `message_during_connector_outage` covers it |
 | Never ending an instance on an error | Not built: a feed would stop for 20 s beside a healthy connector |
 
-**What remains.** With a second connector, a filter in front of a vehicle's two gateways still resets idle streams that a third gateway could carry, because the agent asks no third one
-after two reports: `rejecting_filter_beside_another_connector`.
+## The agent asks every gateway
 
-**Tests.** `connector_behind_rejecting_filter`, `rejecting_filter_before_two_gateways`, `crash_beside_another_connector`.
+That rule rested on a wrong guess: a fast reset helps without another connector too. Until the reset, the agent acknowledges a feed's samples into a dead stream, whereas a new connection holds them for the next process.
+With a connector that was back after 10 s, a monitor lost 107 of 200 samples, against 7 before.
+
+So the gateway again reports the end at once, and the agent decides. After the reports of its two gateways it dials the further ones, for at most 1 s and five round trips, since each moment of that search loses samples after a real crash.
+
+In one run each, on a 40 ms link and two busy cores, that monitor lost 11, 14 and 23 samples with 2, 3 and 6 gateways. In virtual time the search reaches the last of five gateways.
+
+**What remains.** A filter in front of every gateway that the search reaches gives the packets of a crash, and resets the streams: `connector_behind_rejecting_filter`.
+
+**Tests.** `feed_through_crash_of_only_connector`, `rejecting_filter_before_two_gateways`, `rejecting_filter_beside_another_connector`, and in virtual time `gateway_faults::peer_end`.

@@ -4,15 +4,16 @@ import pytest
 from entries import create_check, create_regression, run_entry
 
 ENTRIES = [
-    create_regression("forwarding.check_connector_behind_rejecting_filter"),
+    create_check(
+        "forwarding.check_connector_behind_rejecting_filter",
+        "every gateway gets the packets of a crash",
+    ),
     create_regression("connectors.check_connectors_behind_one_address"),
     create_regression("connectors.check_crash_beside_another_connector"),
+    create_regression("connectors.check_feed_through_crash_of_only_connector"),
     create_regression("connectors.check_rejecting_filter_before_two_gateways"),
     create_regression("connectors.check_message_during_connector_outage"),
-    create_check(
-        "connectors.check_rejecting_filter_beside_another_connector",
-        "the agent believes two gateways, and asks no third",
-    ),
+    create_regression("connectors.check_rejecting_filter_beside_another_connector"),
 ]
 
 

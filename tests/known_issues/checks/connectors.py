@@ -56,7 +56,7 @@ def check_connectors_behind_one_address(has_trigger: bool) -> None:
 
 
 def check_crash_beside_another_connector(has_trigger: bool) -> None:
-    """With a connector that can take over, an ICMP error ends a crashed one before its connection times out."""
+    """With or without another connector, an ICMP error ends a crashed one before its connection times out."""
     testbed = Testbed([SERVICE], connector_count=2 if has_trigger else 1)
     testbed.start_agent()
     vehicle_socket, _service_socket = testbed.open_connection(SERVICE)
@@ -69,7 +69,32 @@ def check_crash_beside_another_connector(has_trigger: bool) -> None:
     first_error = next(
         line for line in log.read_text().splitlines() if "connector unreachable" in line
     )
-    assert ("no process listens" in first_error) == has_trigger, first_error
+    assert "no process listens" in first_error, first_error
+
+
+def check_feed_through_crash_of_only_connector(has_trigger: bool) -> None:
+    """A feed that reconnects at its reset loses only the first samples of its connector's absence."""
+    testbed = Testbed([SERVICE], gateway_count=3)
+    testbed.start_agent()
+    client, _service_socket = testbed.open_connection(SERVICE)
+    time.sleep(2)
+    [connector] = testbed.connectors
+    connector.stop_process(signal.SIGKILL if has_trigger else signal.SIGTERM)
+    samples = bytes(range(80))
+    for sample in samples:
+        try:
+            client.sendall(bytes([sample]))
+        except OSError:
+            client = socket.create_connection(("127.3.0.1", SERVICE.port))
+            client.sendall(bytes([sample]))
+        time.sleep(0.1)
+    client.close()
+    connector.start_process()
+    listener = testbed.listeners[SERVICE]
+    assert select.select([listener], [], [], 20)[0], "every sample was lost"
+    received = listener.accept()[0].makefile("rb").read()
+    # The reset takes about a second, and a loaded machine gets three.
+    assert received.endswith(samples[30:]), list(received)
 
 
 def assert_streams_use_third_gateway(connector_count: int, verdict: str) -> None:

@@ -94,12 +94,6 @@ impl ConnectorServices {
             })
         };
         let services = Vec::from_iter(configs.map(&mut create_service));
-        for service in &services {
-            tokio::spawn(find_replacements(
-                Arc::downgrade(service),
-                self.changes.subscribe(),
-            ));
-        }
         let mut removed = self.removed_services.read().unwrap().clone();
         removed.retain(|_, service| {
             (service.previous_connectors.iter()).any(|connector| connector.strong_count() > 0)
@@ -306,31 +300,12 @@ impl ConnectorServices {
                 .map(|service| service.list_connectors())
                 .unwrap_or_default();
             let preference = current.get_preference(name);
-            preference.is_none()
-                || !connectors.iter().any(|other| Arc::ptr_eq(other, current))
+            !connectors.iter().any(|other| Arc::ptr_eq(other, current))
                 || connectors
                     .iter()
                     .any(|other| other.get_preference(name) > preference)
         };
         while !is_replaced() && changes.changed().await.is_ok() {}
-    }
-}
-
-/// Tells each stalled connector of `service` when another one can take its sessions.
-async fn find_replacements(service: Weak<ConnectorService>, mut changes: watch::Receiver<()>) {
-    while changes.changed().await.is_ok()
-        && let Some(service) = service.upgrade()
-    {
-        let mut connectors = service.list_connectors();
-        let name = &service.config.name;
-        if (connectors
-            .iter()
-            .filter_map(|each| each.get_preference(name)))
-        .any(Preference::accepts_sessions)
-        {
-            connectors.extend(service.previous_connectors.iter().filter_map(Weak::upgrade));
-            connectors.iter().for_each(|each| each.record_replacement());
-        }
     }
 }
 

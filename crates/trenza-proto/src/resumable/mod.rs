@@ -11,6 +11,7 @@ mod deadline;
 mod detector;
 mod frame;
 mod hedging;
+mod peer_end;
 mod pipes;
 mod receive_buffer;
 mod routing;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::attachment::{Attachment, find_primary};
+use super::peer_end::PeerEndCheck;
 use super::{RouteId, Routes};
 use crate::Instant;
 
@@ -23,8 +24,8 @@ pub(super) struct Router {
     pub is_primary_suspected: bool,
     /// Whether the peer has answered on any attachment that has ended.
     pub has_reached_peer: bool,
-    /// The route whose relay has reported the peer's end, and until when the other may contradict it.
-    pub peer_end_report: Option<(RouteId, Instant)>,
+    /// Set while no relay has contradicted a report of the peer's end.
+    pub peer_end_check: Option<PeerEndCheck>,
     /// When a further gateway was last still to be tried after refusals.
     pub search_time: Option<Instant>,
     /// When an unacknowledged reset is also sent on the standby route.
@@ -53,7 +54,7 @@ impl Router {
             max_retry_delay: MAX_RETRY_DELAY,
             is_primary_suspected: false,
             has_reached_peer: false,
-            peer_end_report: None,
+            peer_end_check: None,
             search_time: None,
             reset_deadline: None,
             targets: [None; 2],
@@ -95,7 +96,7 @@ impl Router {
             self.targets[0].is_none_or(|target| target.retry_delay > MIN_RETRY_DELAY);
         let needs_standby = self.uses_standby
             || self.is_primary_suspected
-            || self.peer_end_report.is_some()
+            || self.peer_end_check.is_some()
             || is_primary_failing && attachments.is_empty();
         let targets = self.targets[..1 + usize::from(needs_standby)]
             .iter()
@@ -115,11 +116,12 @@ impl Router {
         (self.targets.iter().flatten()).all(|target| target.retry_delay > MIN_RETRY_DELAY)
     }
 
-    /// Records that the relay of `route` reports the peer's end. Returns whether to wait for another
-    /// relay until `deadline`, since a filter in front of one relay looks like that end.
-    pub fn record_peer_end(&mut self, route: RouteId, deadline: Instant) -> bool {
-        let (first_route, _) = *self.peer_end_report.get_or_insert((route, deadline));
-        first_route == route && (self.targets.iter().flatten()).any(|target| target.route != route)
+    /// Records that the relay of `route` reports the peer's end.
+    pub fn record_peer_end(&mut self, now: Instant, route: RouteId, rtt: Duration) {
+        let has_other_route = (self.targets.iter().flatten()).any(|target| target.route != route);
+        (self.peer_end_check)
+            .get_or_insert_with(|| PeerEndCheck::new(now, route, rtt))
+            .record_report(now, route, has_other_route);
     }
 
     /// Whether the stream keeps an attachment through a second gateway.

@@ -1,8 +1,8 @@
 //! One connector address, and what the gateway knows about the process there.
 //!
 //! Invariant: an ICMP error, which anyone on the path can send, never ends a process that is heard.
-//! It ends a silent one only if another connector can take over. Otherwise its streams try every
-//! gateway, and end when none has reached it (journal/icmp-error-for-a-live-connector.md).
+//! A silent one is reported as ended until it answers again, and the agent believes that only if no
+//! other gateway reaches it (journal/icmp-error-for-a-live-connector.md).
 
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
@@ -60,12 +60,6 @@ pub struct Preference {
     is_listed: bool,
 }
 
-impl Preference {
-    pub fn accepts_sessions(self) -> bool {
-        self.is_responsive && self.has_service
-    }
-}
-
 /// Keeps a connection on which the connector announces itself.
 struct Monitor {
     dialer: Arc<ConnectorDialer>,
@@ -84,10 +78,6 @@ struct State {
     is_silent: bool,
     /// Whether the process was heard after an ICMP error for its port, as behind a firewall's `reject`.
     has_false_icmp_errors: bool,
-    /// Whether an ICMP error has arrived in the stall, and no packet since. New streams then wait.
-    is_port_closed: bool,
-    /// Whether another connector of one of its services has answered since this one last did.
-    has_replacement: bool,
     /// Whether the latest lookup of the connector's name lacked this address.
     is_unlisted: bool,
     latest_instance: Option<InstanceId>,
@@ -153,10 +143,10 @@ impl Connector {
         self.inspect_state(|state| state.latest_instance.filter(|_| state.is_silent))
     }
 
-    /// `None` without a connection, or while its port seems closed.
+    /// `None` without a connection.
     pub fn get_preference(&self, service: &Name) -> Option<Preference> {
         self.inspect_state(|state| {
-            (!state.is_port_closed).then_some(Preference {
+            Some(Preference {
                 is_responsive: !state.is_stalled,
                 is_eligible: self.monitor.dialer.settings.notices.states.is_eligible(
                     service.as_str(),
@@ -171,12 +161,6 @@ impl Connector {
                 is_listed: !state.is_unlisted,
             })
         })
-    }
-
-    pub fn record_replacement(&self) {
-        (self.monitor).update_state(|state| {
-            state.has_replacement = state.is_stalled || state.announcement.is_none();
-        });
     }
 
     pub fn set_listed(&self, is_listed: bool) {
@@ -230,7 +214,6 @@ impl Monitor {
                 if was_connected || state.last_error != error {
                     warn!(address = %self.dialer.address, error, "connector unreachable");
                 }
-                state.is_port_closed = false;
                 (state.is_stalled, state.is_silent, state.last_error) = (false, false, error);
             });
             if start.elapsed() >= MAX_REDIAL_DELAY {
@@ -311,8 +294,6 @@ impl Monitor {
                 state.is_silent =
                     stall_start.is_some_and(|time| time.elapsed() >= LIVENESS_TIMEOUT);
                 state.has_false_icmp_errors &= is_stalled;
-                state.has_replacement &= is_stalled;
-                state.is_port_closed &= is_stalled && silence_start.elapsed() >= LIVENESS_TIMEOUT;
             });
             self.check_for_shared_address(silence_start);
             // The other datagrams are heartbeats, which carry nothing.
@@ -355,13 +336,7 @@ impl Monitor {
                 return Ok(());
             }
         }
-        if self.state.lock().unwrap().has_replacement {
-            self.update_state(|state| self.end_instance(state));
-        } else if connection.is_some() {
-            // A filter can cause the same errors, and the connection may outlast it.
-            self.update_state(|state| state.is_port_closed = true);
-            return Ok(());
-        }
+        self.update_state(|state| self.end_instance(state));
         bail!("no process listens on its port");
     }
 

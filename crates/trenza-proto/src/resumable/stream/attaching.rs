@@ -22,8 +22,6 @@ const SUPERSEDED_PERIOD: Duration = Duration::from_secs(30);
 const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// That time ends this long after the restart, since the process has had it to answer a request.
 const MAX_SUPERSEDED_SILENCE: Duration = Duration::from_secs(6);
-/// After one relay's report of the peer's end, another has this long and two RTTs to reach the peer.
-const PEER_END_TIMEOUT: Duration = Duration::from_millis(300);
 /// A stream fails if relays cannot reach its peer for this long, so that a new one can go elsewhere.
 const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// That timeout grows up to this one while further gateways are tried.
@@ -168,13 +166,10 @@ impl<P> Stream<P> {
             PipeError::PeerGone if self.last_pipe_failure.is_some() => {
                 self.detached_since = self.last_pipe_failure;
             }
-            PipeError::PeerGone => {
-                let deadline = now + PEER_END_TIMEOUT + 2 * rtt;
-                let mut client = self.router.as_mut().zip(route).into_iter();
-                if !client.any(|(router, route)| router.record_peer_end(route, deadline)) {
-                    self.fail(StreamError::PeerGone, Phase::Drained);
-                }
-            }
+            PipeError::PeerGone => match self.router.as_mut().zip(route) {
+                Some((router, route)) => router.record_peer_end(now, route, rtt),
+                None => self.fail(StreamError::PeerGone, Phase::Drained),
+            },
             PipeError::PeerUnreachable => self.record_refusal(now, StreamError::PeerGone),
             PipeError::Refused(code) if self.is_new() => {
                 self.record_refusal(now, StreamError::Reset(code))
@@ -234,7 +229,7 @@ impl<P> Stream<P> {
     }
 
     /// Drains the stream if it has waited long enough for its peer. Returns when to call again.
-    pub(super) fn update_lifetime(&mut self, now: Instant) -> Instant {
+    pub(super) fn update_lifetime(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Instant {
         let is_answered = |each: &Attachment<P>| !each.needs_probe && !each.detector.has_request();
         if self.is_abandoned
             && self.phase == Phase::Open
@@ -247,9 +242,13 @@ impl<P> Stream<P> {
         let is_reachable = is_attached && !self.is_peer_distributed();
         self.unreachable_period.take_if(|_| is_reachable);
         self.detached_since = (!is_attached).then(|| self.detached_since.unwrap_or(now));
-        let peer_end_report = self.router.as_mut().and_then(|router| {
-            router.peer_end_report.take_if(|_| is_attached);
-            router.peer_end_report
+        let peer_end_deadline = self.router.as_mut().and_then(|router| {
+            router.peer_end_check.take_if(|_| is_attached);
+            let check = router.peer_end_check.as_mut()?;
+            check.advance_search(now, || {
+                self.phase == Phase::Open && pipes.replace_refusing_standby()
+            });
+            Some(check.deadline)
         });
         let (deadline, error) = match (&self.phase, self.detached_since, self.superseded_time) {
             (Phase::Lingering(end), None, _) => (*end, StreamError::Detached),
@@ -263,8 +262,8 @@ impl<P> Stream<P> {
                     StreamError::PeerGone,
                 )
             }
-            (_, Some(since), _) => match peer_end_report {
-                Some((_, deadline)) => (deadline, StreamError::PeerGone),
+            (_, Some(since), _) => match peer_end_deadline {
+                Some(deadline) => (deadline, StreamError::PeerGone),
                 None => (since + DETACHED_TIMEOUT, StreamError::Detached),
             },
         };

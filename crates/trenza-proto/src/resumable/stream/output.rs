@@ -58,7 +58,7 @@ impl<P> Stream<P> {
                 Err((index, error)) => self.handle_pipe_error(now, pipes, index, error),
             }
         };
-        let lifetime_timeout = self.update_lifetime(now);
+        let lifetime_timeout = self.update_lifetime(now, pipes);
         if self.phase == Phase::Drained {
             self.attachments
                 .drain(..)

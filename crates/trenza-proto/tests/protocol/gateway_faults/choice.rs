@@ -239,7 +239,7 @@ fn feeds_move_to_a_third_gateway_that_already_has_a_connection() {
 }
 
 /// Opens a stream, whose accepting end the first `refusing_count` gateways then lose.
-fn start_refused_stream(setup: Setup, class: Class, refusing_count: u8) -> Testbed {
+pub(super) fn start_refused_stream(setup: Setup, class: Class, refusing_count: u8) -> Testbed {
     let mut testbed = Testbed::new(setup.start(), class);
     testbed.run_for(5 * SECOND);
     start_stream(&mut testbed, 0, FEED_LENGTHS);

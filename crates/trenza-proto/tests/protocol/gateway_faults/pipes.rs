@@ -25,6 +25,7 @@ pub struct NetworkPipes {
     pub isolated_nodes: Vec<usize>,
     /// These nodes refuse each attachment, because they do not reach the accepting end.
     pub refusing_nodes: Vec<usize>,
+    pub refusal: PipeError,
 }
 
 impl NetworkPipes {
@@ -77,7 +78,7 @@ impl Pipes<Pipe> for NetworkPipes {
             && let Some(node) = self.network.borrow_client(handle).gateway_index()
             && self.refusing_nodes.contains(&node)
         {
-            return Err(PipeError::PeerUnreachable);
+            return Err(self.refusal);
         }
         self.flush_backlog(pipe)?;
         let Some((mut connection, id)) = self.borrow_stream(pipe)? else {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trenza_proto::resumable::{
-    Budget, Counters, Decoder, Frame, Hedging, Pipes, ResumableId, RouteId, Routes, SessionId,
-    Stream, StreamKind,
+    Budget, Counters, Decoder, Frame, Hedging, PipeError, Pipes, ResumableId, RouteId, Routes,
+    SessionId, Stream, StreamKind,
 };
 use trenza_proto::{Class, ConnectionEvent, DialId, Direction, Event, Instant};
 
@@ -98,6 +98,7 @@ impl Testbed {
                 connections: Vec::new(),
                 isolated_nodes: Vec::new(),
                 refusing_nodes: Vec::new(),
+                refusal: PipeError::PeerUnreachable,
             },
             flows: Default::default(),
             counters: Arc::default(),
