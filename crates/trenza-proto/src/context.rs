@@ -59,6 +59,8 @@ pub(crate) struct EndpointContext {
     pub(crate) overload: OverloadController,
     pub(crate) rng: StdRng,
     pub(crate) codec: IdCodec,
+    /// Server: whether the worker reads a separate queue for `realtime` connections.
+    pub(crate) has_feed_queue: bool,
     /// Server: the key of address validation tokens, and the wall time at `Instant::ZERO`.
     pub(crate) token_issuer: Option<(TokenKey, Duration)>,
     /// Tells this endpoint from a predecessor: random on a client, from the secret on a server.
@@ -103,6 +105,7 @@ impl EndpointContext {
             instance: rng.random(),
             rng,
             codec,
+            has_feed_queue: false,
             token_issuer: None,
             reset_tokens: KeyedMap::with_hasher(hash_key),
             events: VecDeque::new(),
@@ -120,9 +123,7 @@ impl EndpointContext {
     pub(crate) fn advance_time(&mut self, now: Instant) {
         if now - self.now.max(self.expected_call) > MIN_PAUSE {
             self.last_pause_end = now;
-            if self.side == Side::Server {
-                self.overload.on_pause_ended(now, now - self.now);
-            }
+            self.overload.on_pause_ended(now, now - self.now);
         }
         self.now = self.now.max(now);
     }
@@ -133,18 +134,14 @@ impl EndpointContext {
             && let Some(link) = self.links.get_mut(link)
             && !link.policy().backup
         {
-            self.overload.record_sample(self.now, link);
+            let (rtt, total_bytes) = (link.rtt.latest(), link.sent_bytes() + link.received_bytes());
+            (self.overload).record_rtt(self.now, &mut link.meter, rtt, total_bytes);
             self.update_overload_limits();
         }
     }
 
     pub(crate) fn update_overload_limits(&mut self) {
-        self.overload.update_limits(
-            self.now,
-            self.stats.received_datagrams,
-            self.links.peers.len(),
-            &self.load,
-        );
+        (self.overload).update_limits(self.now, self.links.peers.len());
     }
 
     pub(crate) fn issue_address_token(&mut self, ip: IpAddr) -> Option<Vec<u8>> {

@@ -68,6 +68,7 @@ pub use ids::{
     ConnectionHandle, DialId, Direction, GatewayId, InterfaceId, PathId, Side, StreamId,
 };
 pub use link::LinkHealth;
+pub use overload::{InputQueue, InputSample};
 pub use qlog::QlogSink;
 pub use route::{Families, FourTuple, Transmit};
 pub use stall::compute_recovery_bound;

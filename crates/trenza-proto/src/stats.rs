@@ -28,6 +28,8 @@ pub struct EndpointStats {
     pub refusals: u64,
     /// Packets that a server sent while its input was queueing up.
     pub overload_packets: u64,
+    /// Messages that a server's full sockets have dropped.
+    pub input_drops: u64,
     /// Stateless resets sent.
     pub stateless_resets: u64,
     /// Panics that were confined to one connection, which was closed. Each is a bug.
@@ -53,6 +55,7 @@ impl AddAssign for EndpointStats {
         self.retries += other.retries;
         self.refusals += other.refusals;
         self.overload_packets += other.overload_packets;
+        self.input_drops += other.input_drops;
         self.stateless_resets += other.stateless_resets;
         self.internal_errors += other.internal_errors;
         self.migrations += other.migrations;

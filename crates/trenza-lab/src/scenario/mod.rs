@@ -104,6 +104,9 @@ pub struct NodeLimit {
     pub packets_per_s: u32,
     /// A datagram that would wait longer is dropped.
     pub queue_ms: u32,
+    /// The queue is in the network, where the node can neither measure it nor serve feeds first.
+    #[serde(default)]
+    pub upstream: bool,
 }
 
 /// Vehicles with the same links and traffic.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use trenza_proto::tls::ServerTls;
-use trenza_proto::{Endpoint, FourTuple, Instant, InterfaceId, ServerConfig};
+use trenza_proto::{Endpoint, FourTuple, Instant, InterfaceId, ServerConfig, Steering};
 
 use super::bottleneck::Bottleneck;
 use super::heap::exclude_from_heap;
@@ -36,8 +36,7 @@ pub struct Node {
     uplink_partitions: Vec<Period>,
     downlink_partitions: Vec<Period>,
     bottleneck: Bottleneck,
-    /// Each with the time at which it has passed `bottleneck`.
-    socket_buffer: VecDeque<(Time, Datagram)>,
+    steering: Steering,
     /// When [`Node::advance`] is due.
     pub timeout: Time,
 }
@@ -60,6 +59,7 @@ impl Node {
         Self {
             index,
             address,
+            steering: config.steering(),
             config: config.into(),
             transitions: plan.nodes[index].list_transitions().into(),
             upgrades: plan.nodes[index].upgrades.clone().into(),
@@ -69,7 +69,6 @@ impl Node {
             uplink_partitions: plan.list_partitions(index, BlockedDirection::Uplink),
             downlink_partitions: plan.list_partitions(index, BlockedDirection::Downlink),
             bottleneck: Bottleneck::new(plan.scenario.node_limit),
-            socket_buffer: VecDeque::new(),
             timeout: 0,
         }
     }
@@ -80,16 +79,14 @@ impl Node {
                 .uplink_partitions
                 .iter()
                 .any(|period| period.contains(&now))
-            || self.is_paused && self.socket_buffer.len() >= SOCKET_BUFFER_DATAGRAMS
+            || self.is_paused && self.bottleneck.count_datagrams() >= SOCKET_BUFFER_DATAGRAMS
         {
             return;
         }
-        let Some(arrival) = self.bottleneck.enqueue_input(now) else {
-            return;
-        };
-        self.socket_buffer.push_back((arrival, datagram));
+        let queue = self.steering.select_queue(&datagram.payload);
+        self.bottleneck.enqueue_input(now, queue, datagram);
         if !self.is_paused {
-            self.timeout = self.timeout.min(arrival);
+            self.timeout = self.timeout.min(self.bottleneck.next_input_time());
         }
     }
 
@@ -114,10 +111,9 @@ impl Node {
                 .start_draining(Instant::from_nanos(context.now));
             self.drain_timeout = upgrade.end;
         }
-        while let Some((_, mut datagram)) = self
-            .socket_buffer
-            .pop_front_if(|(arrival, _)| *arrival <= context.now)
-        {
+        exclude_from_heap(|| self.bottleneck.serve_queues(context.now));
+        while let Some((mut datagram, queue, sample)) = self.bottleneck.pop_input(context.now) {
+            (host.endpoint).record_input(Instant::from_nanos(context.now), queue, sample);
             let route = FourTuple {
                 interface: InterfaceId(0),
                 local_ip: Some(self.address.ip()),
@@ -147,7 +143,7 @@ impl Node {
             })
         };
         while host.poll(context).is_some() || host.transmit(context, &mut send) {}
-        let arrival = self.socket_buffer.front().map_or(NEVER, |(time, _)| *time);
+        let arrival = self.bottleneck.next_input_time();
         self.timeout = self.timeout.min(host.next_timeout()).min(arrival);
         if self.drain_timeout <= context.now || self.drain_timeout != NEVER && !host.has_sessions()
         {
@@ -172,12 +168,16 @@ impl Node {
                 let config = Arc::make_mut(&mut self.config);
                 config.unix_time_at_epoch += Duration::from_nanos(1);
                 config.secret = draw_secret(context.plan, self.index, context.now);
-                let endpoint = Endpoint::new_server(Arc::clone(&self.config), 0, seed);
+                self.steering = config.steering();
+                let mut endpoint = Endpoint::new_server(Arc::clone(&self.config), 0, seed);
+                if self.bottleneck.has_socket_queues() {
+                    endpoint.enable_feed_queue();
+                }
                 self.host = Some(Host::new(context.plan, endpoint, seed));
             }
             NodeTransition::Crash => {
                 self.host = None;
-                exclude_from_heap(|| self.socket_buffer.clear());
+                exclude_from_heap(|| self.bottleneck.clear());
             }
             NodeTransition::Pause | NodeTransition::Resume => {}
         }

@@ -170,7 +170,12 @@ impl Connection {
             | Control::MaxPathId
             | Control::PathsBlocked(_)
             | Control::IdsBlocked(_) => {
-                self.ids.build_frame(&context.codec, self.handle, control)?
+                let uses_feed_queue = self.registration.uses_feed_queue;
+                let feed_codec = uses_feed_queue
+                    .then(|| context.codec.create_feed_codec())
+                    .flatten();
+                let codec = feed_codec.as_ref().unwrap_or(&context.codec);
+                self.ids.build_frame(codec, self.handle, control)?
             }
             Control::Instance => {
                 let peer = context.links.peers.get(self.registration.peer?.0)?;

@@ -56,8 +56,10 @@ impl Connection {
             self.control.push(Control::HandshakeDone);
             self.control.push(Control::NewToken);
             self.control.push(Control::ObservedAddress);
-            self.ids
-                .set_handshake_id_foreign(self.registration.foreign_id.is_some());
+            let registration = &self.registration;
+            let has_other_socket =
+                registration.foreign_id.is_some() || registration.uses_feed_queue;
+            self.ids.set_handshake_id_foreign(has_other_socket);
         }
         if self.peer.fleet_extension {
             self.control.push(Control::Instance);

@@ -9,15 +9,40 @@ use smallvec::SmallVec;
 
 use super::Connection;
 use crate::context::{EndpointContext, EndpointEvent};
-use crate::link::LinkId;
-use crate::overload::{MIN_BULK_RATE, MIN_CLIENT_COUNT};
+use crate::link::{LinkId, PeerId};
+use crate::overload::{InputQueue, MIN_BULK_RATE, MIN_CLIENT_COUNT, Report};
 use crate::packet::Packet;
 use crate::wire::Frame;
 
 /// A gateway that reports overload for longer than this is full. A reconnect storm ends sooner.
 const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
+/// Packets per second of one client's `realtime` connections, while the feed queue is delayed. A feed
+/// with a sample every 20 ms on two links needs about 120.
+const MAX_FEED_PACKET_RATE: u64 = 300;
 
 impl Connection {
+    /// Server: whether a packet is dropped unread, because its client takes too much of a delayed feed queue.
+    pub(crate) fn exceeds_feed_rate(&self, context: &EndpointContext) -> bool {
+        (self.find_policed_peer(context))
+            .and_then(|peer| context.links.peers.get(peer))
+            .is_some_and(|peer| !peer.feed_limit.is_available(context.now))
+    }
+
+    /// Server: counts a new, authenticated packet. Forgeries and copies must not use up a client's rate.
+    pub(super) fn charge_feed_packet(&self, context: &mut EndpointContext) {
+        if let Some(peer) = self.find_policed_peer(context)
+            && let Some(peer) = context.links.peers.get_mut(peer)
+        {
+            peer.feed_limit.spend(context.now, 1, MAX_FEED_PACKET_RATE);
+        }
+    }
+
+    fn find_policed_peer(&self, context: &EndpointContext) -> Option<PeerId> {
+        let is_policed = context.overload.is_queue_delayed(InputQueue::Feed)
+            && self.registration.uses_feed_queue;
+        is_policed.then(|| Some(self.registration.peer?.0))?
+    }
+
     /// Server: adds the frame to a packet that is sent anyway.
     pub(super) fn report_overload(
         &self,
@@ -25,12 +50,15 @@ impl Connection {
         link: LinkId,
         packet: &mut Packet<'_>,
     ) {
-        let report = context.overload.get_report(context.now);
-        let Some((queue_delay, bulk_rate)) = report.filter(|_| packet.writer.position() > 0) else {
+        let link = context.links.get_mut(link);
+        let Some(link) = link.filter(|_| packet.writer.position() > 0) else {
             return;
         };
-        let link = context.links.get_mut(link);
-        let Some(link) = link.filter(|link| !link.overload.is_outside_queue()) else {
+        let Some(Report {
+            queue_delay,
+            bulk_rate,
+        }) = context.overload.get_report(context.now, &link.meter)
+        else {
             return;
         };
         link.set_queue_delay(context.now, queue_delay);

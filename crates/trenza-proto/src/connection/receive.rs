@@ -122,9 +122,7 @@ impl Connection {
         };
         self.trace.record_received(now, id, packet.len(), payload);
         self.liveness.on_packet_received(now);
-        if let Some(path) = self.paths.get(index) {
-            (context.overload).on_packet_received(number > path.received.next_expected());
-        }
+        self.charge_feed_packet(context);
         let mut arrival = Arrival {
             path_index: index,
             route: source.route,

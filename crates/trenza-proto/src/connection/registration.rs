@@ -39,6 +39,8 @@ pub(crate) struct Registration {
     pub(crate) gateway: Option<crate::GatewayId>,
     /// Server: established, but the client may still close it as the loser of a handshake race.
     pub(crate) is_tentative: bool,
+    /// Server: its connection IDs, except the handshake's, select the feed queue.
+    pub(crate) uses_feed_queue: bool,
     /// The peer, and one more than the key in its member list. The niche keeps `Connection` in its size class.
     pub(crate) peer: Option<(PeerId, NonZeroUsize)>,
     /// What the connection has been charged in the memory budget.

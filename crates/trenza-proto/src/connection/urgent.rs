@@ -39,6 +39,10 @@ impl Connection {
         is_padded: bool,
         buffer: &mut [u8],
     ) -> Option<Transmit> {
+        context
+            .links
+            .get_mut(link)?
+            .charge_bypass_packet(context.now);
         let index = self
             .paths
             .iter()

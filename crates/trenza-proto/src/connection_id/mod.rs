@@ -51,6 +51,7 @@ pub struct LocalId {
 }
 
 /// Converts between connection IDs and their meaning, for one worker.
+#[derive(Clone)]
 pub struct IdCodec {
     cipher: Aes128,
     reset_key: MacKey,
@@ -58,7 +59,8 @@ pub struct IdCodec {
     /// That of the process which this one has replaced, if it was another.
     previous_node_id: Option<u16>,
     steering: Steering,
-    worker_index: u16,
+    /// The index of the socket that the IDs select.
+    socket_index: u16,
 }
 
 impl IdCodec {
@@ -77,13 +79,22 @@ impl IdCodec {
             node_id,
             previous_node_id: None,
             steering,
-            worker_index,
+            socket_index: worker_index,
         }
     }
 
     /// The codec of a client, which is one worker behind no load balancer.
     pub fn for_client(secret: &[u8; 32]) -> Self {
         Self::new(secret, None, 0, Steering::new(secret, 1), 0)
+    }
+
+    /// A copy whose IDs select the worker's feed queue, unless the steering byte has no value left for it.
+    pub(crate) fn create_feed_codec(&self) -> Option<Self> {
+        let socket_index = self.socket_index + self.steering.worker_count();
+        (socket_index < Steering::MAX_WORKER_COUNT).then(|| Self {
+            socket_index,
+            ..self.clone()
+        })
     }
 
     /// Makes the reset tokens depend on `name` as well as on the secret.
@@ -107,7 +118,7 @@ impl IdCodec {
         let mut bytes = [FIRST_OCTET; LOCAL_ID_LENGTH];
         bytes[1..17].copy_from_slice(&block);
         self.steering
-            .set_steering_byte(&mut bytes, self.worker_index);
+            .set_steering_byte(&mut bytes, self.socket_index);
         ConnectionId::new(&bytes).expect("18 bytes fit in a connection ID")
     }
 

@@ -35,8 +35,10 @@ const SHIFT_RIGHT: u16 = 0x74;
 const MODULO: u16 = 0x94;
 const XOR: u16 = 0xa4;
 const JUMP_IF_EQUAL: u16 = 0x15;
+const JUMP_IF_AT_LEAST: u16 = 0x35;
 const JUMP_IF_SET: u16 = 0x45;
 const COPY_A_TO_X: u16 = 0x07;
+const COPY_X_TO_A: u16 = 0x87;
 const RETURN_A: u16 = 0x16;
 
 /// The memory word after the hash's registers.
@@ -54,9 +56,20 @@ pub(super) fn compile_filter(initial_state: [u32; 4], worker_count: u16) -> Vec<
         (LOAD_X_MEMORY, STEERING_BYTE),
         (ADD_X, 0),
         (AND, 0xff),
+        (COPY_A_TO_X, 0),
+        (LOAD_BYTE, 0),
+    ]);
+    let select_general = [
+        (COPY_X_TO_A, 0),
         (MODULO, worker_count.into()),
         (RETURN_A, 0),
-    ]);
+    ];
+    program.skip_unless(JUMP_IF_SET, LONG_HEADER_BIT.into(), 3);
+    program.append(&select_general);
+    program.append(&[(COPY_X_TO_A, 0)]);
+    program.skip_unless(JUMP_IF_AT_LEAST, 2 * u32::from(worker_count), 3);
+    program.append(&select_general);
+    program.append(&[(RETURN_A, 0)]);
     program.0
 }
 

@@ -1,16 +1,17 @@
-//! Which worker of a server a datagram belongs to.
+//! Which worker of a server, and which of its input queues, a datagram belongs to.
 
 use std::fmt;
 
 use super::half_siphash::{build_initial_state, compute_hash};
 use super::socket_filter::compile_filter;
 use super::{FilterInstruction, LOCAL_ID_LENGTH};
+use crate::InputQueue;
 use crate::crypto::{MacKey, derive_key};
 use crate::wire::LONG_HEADER_BIT;
 
 /// Maps connection IDs to workers by a function that a socket filter can compute and an
 /// observer cannot: a keyed hash of the ID's first 8 bytes, plus its last byte if it has 18,
-/// modulo 256, modulo the number of workers.
+/// modulo 256, modulo the number of workers. With `n` workers, the sums `n..2 * n` select the feed queues.
 #[derive(Clone)]
 pub struct Steering {
     hash_key: [u32; 2],
@@ -39,6 +40,20 @@ impl Steering {
     /// The worker for `datagram`, or `None` if it is too short to have one.
     #[inline]
     pub fn select_worker(&self, datagram: &[u8]) -> Option<u16> {
+        Some(self.select_socket(datagram)? % self.worker_count)
+    }
+
+    /// The queue of that worker.
+    pub fn select_queue(&self, datagram: &[u8]) -> InputQueue {
+        match self.select_socket(datagram) >= Some(self.worker_count) {
+            true => InputQueue::Feed,
+            false => InputQueue::General,
+        }
+    }
+
+    /// An index into the general sockets of all workers, followed by their feed sockets.
+    #[inline]
+    pub(super) fn select_socket(&self, datagram: &[u8]) -> Option<u16> {
         let (id, id_length) = match datagram {
             [first_byte, id @ ..] if first_byte & LONG_HEADER_BIT == 0 => (id, LOCAL_ID_LENGTH),
             [_, _, _, _, _, length, id @ ..] => (id, usize::from(*length)),
@@ -51,7 +66,12 @@ impl Steering {
         let sum = self
             .hash_prefix(*id.first_chunk()?)
             .wrapping_add(steering_byte);
-        Some(u16::from(sum) % self.worker_count)
+        let sum = u16::from(sum);
+        let is_short = datagram[0] & LONG_HEADER_BIT == 0;
+        Some(match is_short && sum < 2 * self.worker_count {
+            true => sum,
+            false => sum % self.worker_count,
+        })
     }
 
     /// The worker that serves all connections of the client with this `certificate`.
@@ -61,15 +81,16 @@ impl Steering {
     }
 
     /// A classic BPF program for `SO_ATTACH_REUSEPORT_CBPF` that gives the same result as
-    /// [`Steering::select_worker`], and worker 0 in place of `None`.
+    /// [`Steering::select_worker`], and worker 0 in place of `None`. For a datagram of the feed queue, it
+    /// adds the number of workers.
     pub fn build_socket_filter(&self) -> Vec<FilterInstruction> {
         compile_filter(build_initial_state(self.hash_key), self.worker_count)
     }
 
-    /// Sets the last byte of `id` so that it selects `worker_index`.
-    pub(super) fn set_steering_byte(&self, id: &mut [u8; LOCAL_ID_LENGTH], worker_index: u16) {
+    /// Sets the last byte of `id` so that it selects `socket_index`.
+    pub(super) fn set_steering_byte(&self, id: &mut [u8; LOCAL_ID_LENGTH], socket_index: u16) {
         let hash = self.hash_prefix(std::array::from_fn(|index| id[index]));
-        id[LOCAL_ID_LENGTH - 1] = (worker_index as u8).wrapping_sub(hash);
+        id[LOCAL_ID_LENGTH - 1] = (socket_index as u8).wrapping_sub(hash);
     }
 
     #[inline]

@@ -3,6 +3,7 @@ use std::collections::HashSet;
 use proptest::prelude::*;
 
 use super::*;
+use crate::InputQueue;
 
 const SECRET: [u8; 32] = [7; 32];
 
@@ -139,17 +140,26 @@ proptest! {
         prop_assert_eq!(create_codec(node_id ^ 1, 1, 0).decode(&id), None);
         for header in [&[0x40][..], &[0xe0, 0, 0, 0, 1, 18]] {
             prop_assert_eq!(codec.steering.select_worker(&[header, &id].concat()), Some(worker));
+            prop_assert_eq!(codec.steering.select_queue(&[header, &id].concat()), InputQueue::General);
+        }
+        let feed_codec = codec.create_feed_codec();
+        prop_assert_eq!(feed_codec.is_some(), worker + worker_count < 256);
+        if let Some(id) = feed_codec.map(|codec| codec.encode(local_id)) {
+            let datagram = [&[0x40], &*id].concat();
+            prop_assert_eq!(codec.decode(&id), Some(local_id));
+            prop_assert_eq!(codec.steering.select_worker(&datagram), Some(worker));
+            prop_assert_eq!(codec.steering.select_queue(&datagram), InputQueue::Feed);
         }
     }
 
     #[test]
-    fn socket_filter_agrees_with_select_worker(secret: [u8; 32], worker_count in 1..300u16, mut bytes: [u8; 30], id_length in prop_oneof![Just(18u8), any::<u8>()]) {
+    fn socket_filter_agrees_with_select_socket(secret: [u8; 32], worker_count in 1..300u16, mut bytes: [u8; 30], id_length in prop_oneof![Just(18u8), any::<u8>()]) {
         let steering = Steering::new(&secret, worker_count);
         let program = steering.build_socket_filter();
         bytes[5] = id_length;
         for length in 0..=bytes.len() {
             let datagram = &bytes[..length];
-            prop_assert_eq!(run_filter(&program, datagram), steering.select_worker(datagram).map(u32::from));
+            prop_assert_eq!(run_filter(&program, datagram), steering.select_socket(datagram).map(u32::from));
         }
     }
 }

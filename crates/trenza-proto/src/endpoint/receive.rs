@@ -241,6 +241,9 @@ impl Core {
         let Some(connection) = self.connections.get_mut(local.handle) else {
             return false;
         };
+        if connection.exceeds_feed_rate(&self.context) {
+            return false;
+        }
         let reception = connection
             .run_isolated(&mut self.context, |connection, context| {
                 dispatch_packet(connection, context, local, input)

@@ -24,7 +24,9 @@ use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{Peer, PeerId};
 use crate::tls::ServerTls;
 use crate::wire::{ConnectionId, Header, ResetToken};
-use crate::{ConnectionHandle, FourTuple, Instant, PathId, PeerIdentity, Steering};
+use crate::{
+    ConnectionHandle, FourTuple, InputQueue, InputSample, Instant, PathId, PeerIdentity, Steering,
+};
 
 /// A message from one worker of a server to another.
 pub struct WorkerMessage(Message);
@@ -263,6 +265,11 @@ impl Server {
             return connections.check_silent_peer(context, peer);
         }
 
+        // A connector's clients are gateways, whose connections carry all classes of many vehicles.
+        connection.registration.uses_feed_queue = context.has_feed_queue
+            && self.tls.has_unique_clients()
+            && (connection.handshake())
+                .is_some_and(|handshake| is_realtime_id(&handshake.ids().original_destination));
         connection.run_isolated(context, |connection, context| {
             connection.establish(context, identity)
         });
@@ -335,6 +342,22 @@ impl Server {
 }
 
 impl Endpoint {
+    /// Server: gives later `realtime` connections the IDs for which [`Steering::select_queue`] returns
+    /// [`InputQueue::Feed`]. The caller must then read that queue first.
+    pub fn enable_feed_queue(&mut self) {
+        self.core.context.has_feed_queue = true;
+    }
+
+    /// Server: records a read from `queue`. Without these samples, the worker infers a queue from RTTs.
+    pub fn record_input(&mut self, now: Instant, queue: InputQueue, sample: InputSample) {
+        if let (Role::Server(_), context) = (&self.role, &mut self.core.context) {
+            context.advance_time(now);
+            context.stats.input_drops += sample.drop_count;
+            context.overload.record_input(context.now, queue, sample);
+            context.update_overload_limits();
+        }
+    }
+
     /// The next message for another worker, with that worker's index. Messages between two workers
     /// must stay in order. Dropping one is like losing a packet.
     pub fn poll_handover(&mut self) -> Option<(u16, WorkerMessage)> {

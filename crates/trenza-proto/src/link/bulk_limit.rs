@@ -1,6 +1,7 @@
 //! The rate to which an overloaded gateway limits a link's `bulk` data.
 
-use super::{Link, REPORT_LIFETIME};
+use super::Link;
+use crate::overload::REPORT_LIFETIME;
 use crate::rate_limit::RateLimit;
 use crate::{Class, Instant};
 

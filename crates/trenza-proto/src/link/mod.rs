@@ -6,6 +6,7 @@
 
 mod ack_arrivals;
 mod bulk_limit;
+mod bypass_budget;
 mod challenge_pacer;
 mod feedback;
 mod health;
@@ -32,7 +33,7 @@ pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole}
 use members::Members;
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 use observed_address::ObservedAddress;
-pub(crate) use overload::{LinkOverload, LinkSample, REPORT_LIFETIME, WorkerQueue};
+use overload::LinkOverload;
 pub(crate) use peer::{Peer, PeerId};
 pub(crate) use queue::SendQueue;
 pub(crate) use reachability::{ProbeNonce, REACHABILITY_PROBE_INTERVAL, Reachability};
@@ -42,6 +43,7 @@ pub(crate) use table::{LinkId, Links, Membership};
 use validation::LinkValidation;
 
 use crate::congestion::{Congestion, RttEstimator, SentInfo};
+use crate::overload::LinkMeter;
 use crate::prefetch::prefetch_value;
 use crate::stall::{ProbeQueue, RestartRateLimiter};
 use crate::timer::TimerState;
@@ -83,7 +85,9 @@ pub(crate) struct Link {
     pub(crate) congestion: Congestion,
     pub(crate) health: Health,
     pub(crate) overload: LinkOverload,
+    pub(crate) meter: LinkMeter,
     bulk_limit: bulk_limit::BulkLimit,
+    bypass_budget: bypass_budget::BypassBudget,
     pub(crate) mtu: MtuSearch,
     pub(crate) reachability: Reachability,
     pub(crate) reordering: Reordering,
@@ -132,7 +136,9 @@ impl Link {
             congestion: Congestion::new(algorithm, now),
             health: Health::new(now),
             overload: LinkOverload::default(),
+            meter: LinkMeter::default(),
             bulk_limit: Default::default(),
+            bypass_budget: Default::default(),
             mtu: MtuSearch::default(),
             reachability: Reachability::new(now),
             reordering: Reordering::default(),
@@ -176,7 +182,7 @@ impl Link {
         link.congestion = self.congestion.inherit(now, is_port_change);
         link.policy = self.policy;
         link.least_rtt = self.least_rtt;
-        link.overload = self.overload.create_successor(now);
+        link.meter = self.meter.create_successor(now);
         if is_port_change {
             link.rtt = self.rtt;
             link.mtu = self.mtu.inherit();
@@ -306,6 +312,7 @@ impl Link {
 
     /// Counts one padded packet against the rate limit of address validation.
     pub(crate) fn reserve_validation_packet(&mut self, now: Instant) {
+        self.charge_bypass_packet(now);
         self.challenges.reserve_packet(now, self.congestion.rate());
     }
 

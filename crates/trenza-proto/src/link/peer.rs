@@ -7,6 +7,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 
 use super::LinkId;
+use crate::rate_limit::RateLimit;
 use crate::{ConnectionHandle, FourTuple, Instant, PeerIdentity};
 
 /// With more live processes than this under one identity, a new one is not taken for a restart.
@@ -40,6 +41,8 @@ pub(crate) struct Peer {
     pub(crate) buffered_bytes: u64,
     /// The members' streams that need a stall probe.
     pub(crate) stalled_count: usize,
+    /// Server: the members' packets in a delayed feed queue.
+    pub(crate) feed_limit: RateLimit<250>,
     /// Client: one link for each interface that is up, while the gateway has members.
     pub(crate) links: SmallVec<[LinkId; 4]>,
     /// Client: the gateway's position in the configuration.

@@ -118,6 +118,7 @@ impl Link {
         };
         self.stall_probes
             .next_probe_time(self.rtt.min(), spare_time)
+            .max(self.next_bypass_time(now))
     }
 }
 

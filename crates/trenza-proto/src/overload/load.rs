@@ -17,8 +17,6 @@ const BACKLOG_RESPONSE_RATE: u64 = 5000;
 /// A socket that is never drained for this long holds more than a burst. A worker at 70% load needs
 /// 60 ms to catch up after being descheduled for 25 ms (`journal/reconnect-storms.md`).
 const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(100);
-/// A backlog of this duration confirms that a queue which the links have measured is the worker's own.
-const MIN_SATURATED_DURATION: Duration = Duration::from_millis(20);
 /// Withheld credit takes effect only once the senders have used what they had.
 const HOLD_TIME: Duration = Duration::from_secs(1);
 
@@ -31,7 +29,6 @@ pub(crate) struct Load {
     interval_start: Instant,
     responses: RateLimit<10>,
     backlog_start: Option<Instant>,
-    saturation_end: Instant,
     overload_end: Instant,
 }
 
@@ -67,9 +64,6 @@ impl Load {
     pub(crate) fn set_backlog(&mut self, now: Instant, has_backlog: bool) {
         self.backlog_start = has_backlog.then(|| self.backlog_start.unwrap_or(now));
         let duration = now - self.backlog_start.unwrap_or(now);
-        if duration > MIN_SATURATED_DURATION {
-            self.saturation_end = now + MAX_BACKLOG_DURATION;
-        }
         if duration > MAX_BACKLOG_DURATION {
             self.overload_end = now + HOLD_TIME;
         }
@@ -77,10 +71,6 @@ impl Load {
 
     pub(crate) fn has_backlog(&self) -> bool {
         self.backlog_start.is_some()
-    }
-
-    pub(crate) fn is_saturated(&self, now: Instant) -> bool {
-        now < self.saturation_end
     }
 
     /// An overloaded worker receives more than it can handle.

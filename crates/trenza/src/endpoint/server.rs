@@ -1,4 +1,4 @@
-//! Starting a server: a thread, a runtime, a socket and a protocol endpoint for each worker.
+//! Starting a server: a thread, a runtime, two sockets and a protocol endpoint for each worker.
 
 use std::fs::File;
 use std::io;
@@ -88,12 +88,13 @@ fn start_server(
         Instant::now(),
         Arc::new(build_proto_config(&config, &settings, &credentials)?),
     );
-    let (sockets, descriptors) =
+    let (mut sockets, descriptors) =
         bind_sockets(&config, &proto_config).map_err(|error| EndpointError::Listen {
             address: config.listen,
             error,
         })?;
     let local_address = sockets[0].local_address();
+    let feed_sockets = sockets.split_off(config.worker_count);
     let sockets = match &config.xdp_interface {
         Some(name) => Backend::attach_xdp(name, sockets, &proto_config.steering())
             .map_err(|error| EndpointError::Config(format!("xdp_interface {name:?}: {error}")))?,
@@ -104,6 +105,9 @@ fn start_server(
         .collect();
     let process_record = (config.state_directory.as_deref())
         .and_then(|directory| register_server(&mut endpoints, directory, config.node_id));
+    endpoints
+        .iter_mut()
+        .for_each(proto::Endpoint::enable_feed_queue);
     let workers: Vec<_> = (endpoints.into_iter())
         .map(|endpoint| Worker::new(endpoint, epoch))
         .collect();
@@ -136,8 +140,9 @@ fn start_server(
         running,
         role,
     }));
-    for (index, (socket, commands)) in sockets.into_iter().zip(commands).enumerate() {
-        start_worker(group.clone(), index, socket, commands).map_err(|error| {
+    let socket_pairs = sockets.into_iter().zip(feed_sockets);
+    for (index, ((general, feed), commands)) in socket_pairs.zip(commands).enumerate() {
+        start_worker(group.clone(), index, [general, feed.into()], commands).map_err(|error| {
             EndpointError::System {
                 component: "a worker",
                 error,
@@ -172,7 +177,7 @@ fn build_proto_config(
     Ok(proto_config)
 }
 
-/// The workers' sockets, and a second descriptor of each.
+/// The workers' general sockets followed by their feed sockets, and a second descriptor of each.
 fn bind_sockets(
     config: &ServerConfig,
     proto_config: &proto::ServerConfig,
@@ -181,7 +186,7 @@ fn bind_sockets(
     let mut filter: Vec<_> = program
         .map(|proto::FilterInstruction { code, jt, jf, k }| libc::sock_filter { code, jt, jf, k })
         .collect();
-    let sockets = UdpIo::bind_group(config.listen, config.worker_count, &mut filter)?;
+    let sockets = UdpIo::bind_group(config.listen, 2 * config.worker_count, &mut filter)?;
     let descriptors = sockets
         .iter()
         .map(|socket| socket.as_fd().try_clone_to_owned())
@@ -192,7 +197,7 @@ fn bind_sockets(
 fn start_worker(
     group: Arc<Group>,
     index: usize,
-    socket: Backend,
+    [general_socket, feed_socket]: [Backend; 2],
     commands: mpsc::Receiver<Command>,
 ) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -203,9 +208,12 @@ fn start_worker(
     let runtime = scopeguard::guard(runtime, tokio::runtime::Runtime::shutdown_background);
     let driver = {
         let _context = runtime.enter();
-        let mut driver = Driver::new(group.workers[index].clone(), 1, commands);
+        let mut driver = Driver::new(group.workers[index].clone(), 2, commands);
         driver.serve(
-            register_reader(socket)?,
+            [
+                register_reader(general_socket)?,
+                register_reader(feed_socket)?,
+            ],
             Server {
                 inboxes: group.inboxes.clone(),
                 handler: group.handler.clone(),

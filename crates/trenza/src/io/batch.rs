@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::slice::ChunksMut;
+use std::time::SystemTime;
 
 use memmap2::MmapMut;
 
@@ -43,6 +44,15 @@ impl Message {
     }
 }
 
+/// What the kernel recorded when a message entered its socket.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arrival {
+    /// The wall clock's time.
+    pub time: Option<SystemTime>,
+    /// The messages that the socket had dropped until then, modulo 2^32, unless there were none.
+    pub total_drop_count: Option<u32>,
+}
+
 /// The result of one [`DatagramIo::receive`](super::DatagramIo::receive).
 pub struct ReceiveBatch {
     /// Mapped directly: an allocator with huge pages would make all of this sparse buffer resident.
@@ -51,6 +61,7 @@ pub struct ReceiveBatch {
     pub(super) messages: Vec<Message>,
     /// Slots that the next receive may fill.
     pub(super) slot_count: usize,
+    pub(super) last_arrival: Arrival,
 }
 
 impl ReceiveBatch {
@@ -61,6 +72,7 @@ impl ReceiveBatch {
                 .expect("out of memory"),
             messages: Vec::with_capacity(message_capacity),
             slot_count: message_capacity,
+            last_arrival: Arrival::default(),
         }
     }
 
@@ -76,6 +88,11 @@ impl ReceiveBatch {
         self.messages.iter().map(count_segments).sum()
     }
 
+    /// The arrival of the last message. Only the sockets of [`UdpIo::bind_group`](super::UdpIo::bind_group) record it.
+    pub fn last_arrival(&self) -> Arrival {
+        self.last_arrival
+    }
+
     /// Whether every slot was used, so that more datagrams may be waiting.
     pub fn is_full(&self) -> bool {
         self.messages.len() == self.slot_count
@@ -89,6 +106,7 @@ impl ReceiveBatch {
             .unwrap_or(self.slot_count);
         self.slot_count = count.min(self.buffer.len() / RECEIVE_SLOT_LENGTH);
         self.messages.clear();
+        self.last_arrival = Arrival::default();
     }
 
     #[cfg(feature = "xdp")]

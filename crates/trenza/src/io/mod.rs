@@ -18,7 +18,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 
 pub(crate) use backend::Backend;
-pub use batch::{MAX_SEGMENTS, ReceiveBatch, SendBatch};
+pub use batch::{Arrival, MAX_SEGMENTS, ReceiveBatch, SendBatch};
 pub(crate) use system::{register_reader, set_option, try_register_reader};
 pub use udp::{SocketOptions, UdpIo};
 

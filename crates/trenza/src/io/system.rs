@@ -3,13 +3,14 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::time::{Duration, SystemTime};
 use std::{io, mem, ptr};
 
 use libc::{c_int, iovec, mmsghdr, msghdr, sock_filter, sockaddr_in, sockaddr_in6};
 use tokio::io::Interest;
 use tokio::io::unix::{AsyncFd, AsyncFdRegisterError};
 
-use super::batch::{Message, RECEIVE_SLOT_LENGTH, ReceiveBatch, SendBatch};
+use super::batch::{Arrival, Message, RECEIVE_SLOT_LENGTH, ReceiveBatch, SendBatch};
 use super::{Addresses, Backend};
 
 fn check_result(result: c_int) -> io::Result<usize> {
@@ -55,8 +56,8 @@ union RawAddress {
 struct Slot {
     address: RawAddress,
     data: iovec,
-    /// Room for `in6_pktinfo` and a segment size, aligned for `cmsghdr`.
-    control: [u64; 8],
+    /// Room for `in6_pktinfo`, a segment size, a timestamp and a drop count, aligned for `cmsghdr`.
+    control: [u64; 16],
 }
 
 impl Slot {
@@ -68,7 +69,7 @@ impl Slot {
                 iov_base: data.as_mut_ptr().cast(),
                 iov_len: data.len(),
             },
-            control: [0; 8],
+            control: [0; 16],
         }
     }
 
@@ -162,11 +163,12 @@ impl Slot {
     }
 }
 
-/// Copies the destination address and the segment size into `message`.
+/// Copies the destination address and the segment size into `message`, and returns its arrival.
 ///
 /// # Safety
 /// The kernel must have filled `header`, and its control buffer must still exist.
-unsafe fn read_controls(header: &msghdr, message: &mut Message) {
+unsafe fn read_controls(header: &msghdr, message: &mut Message) -> Arrival {
+    let mut arrival = Arrival::default();
     // SAFETY: the kernel wrote well-formed control messages whose data has the type that they name.
     unsafe {
         let mut control = libc::CMSG_FIRSTHDR(header);
@@ -184,11 +186,20 @@ unsafe fn read_controls(header: &msghdr, message: &mut Message) {
                     let ip = data.cast::<libc::in6_pktinfo>().read_unaligned().ipi6_addr;
                     message.addresses.local_ip = Some(IpAddr::from(ip.s6_addr).to_canonical());
                 }
+                (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                    let time = data.cast::<libc::timespec>().read_unaligned();
+                    let time = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
+                    arrival.time = SystemTime::UNIX_EPOCH.checked_add(time);
+                }
+                (libc::SOL_SOCKET, libc::SO_RXQ_OVFL) => {
+                    arrival.total_drop_count = Some(data.cast::<u32>().read_unaligned());
+                }
                 _ => {}
             }
             control = libc::CMSG_NXTHDR(header, control);
         }
     }
+    arrival
 }
 
 /// Reused arguments of `recvmmsg` and `sendmmsg`.
@@ -243,7 +254,7 @@ impl Headers {
                 segment_size: header.msg_len as usize,
             };
             // SAFETY: `recvmmsg` has just filled the first `count` headers.
-            unsafe { read_controls(&header.msg_hdr, &mut message) };
+            batch.last_arrival = unsafe { read_controls(&header.msg_hdr, &mut message) };
             batch.messages.push(message);
         }
         Ok(count)

@@ -6,6 +6,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 
+use libc::c_int;
 use socket2::{Domain, SockRef, Socket, Type};
 
 use super::system::{Headers, attach_group_filter, set_option};
@@ -108,6 +109,11 @@ impl UdpIo {
                 tracing::warn!(%error, "the kernel cannot steer datagrams to their sockets");
             }
         }
+        for socket in &sockets {
+            for name in [libc::SO_TIMESTAMPNS, libc::SO_RXQ_OVFL] {
+                try_set_option(socket.as_fd(), libc::SOL_SOCKET, name, 1);
+            }
+        }
         Ok(sockets)
     }
 
@@ -148,13 +154,16 @@ impl UdpIo {
     }
 }
 
+/// Returns whether the kernel has accepted the option.
+fn try_set_option(socket: BorrowedFd, level: c_int, name: c_int, value: c_int) -> bool {
+    set_option(socket, level, name, value)
+        .inspect_err(|error| tracing::debug!(level, name, %error, "cannot set a socket option"))
+        .is_ok()
+}
+
 /// Sets the options without which the socket still carries datagrams.
 fn set_optional_options(socket: &Socket, address: SocketAddr, options: &SocketOptions) {
-    let try_set = |level, name, value| {
-        set_option(socket.as_fd(), level, name, value)
-            .inspect_err(|error| tracing::debug!(level, name, %error, "cannot set a socket option"))
-            .is_ok()
-    };
+    let try_set = |level, name, value| try_set_option(socket.as_fd(), level, name, value);
     let is_wildcard = address.ip().is_unspecified().into();
     // PROBE sets don't-fragment and ignores ICMP, which RFC 8899's discovery does not need.
     try_set(libc::SOL_IP, libc::IP_MTU_DISCOVER, libc::IP_PMTUDISC_PROBE);

@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use tokio::time::Sleep;
 use trenza_proto::{Endpoint, Families, FourTuple, Instant, InterfaceId, WorkerMessage};
 
+use super::input::{INPUT_QUEUES, InputState, get_socket_id};
 use super::moderation::Moderator;
 use super::sinks::ReadySink;
 use super::sockets::Sockets;
@@ -51,6 +52,7 @@ pub(crate) struct Driver {
     timer: Pin<Box<Sleep>>,
     timer_budget: TimerBudget,
     server: Option<Server>,
+    input: InputState,
     /// Only a server pauses.
     moderator: Moderator,
     /// When to read the socket next, while it is polled.
@@ -62,6 +64,13 @@ pub(crate) struct Server {
     /// Indexed by worker.
     pub inboxes: Arc<[Inbox]>,
     pub handler: Handler,
+}
+
+#[derive(Default)]
+struct ReadOutcome {
+    /// The driver must run again without waiting, for another reason than a backlog.
+    is_busy: bool,
+    has_input_backlog: bool,
 }
 
 impl Driver {
@@ -82,15 +91,18 @@ impl Driver {
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             timer_budget: TimerBudget::default(),
             server: None,
+            input: InputState::default(),
             moderator: Moderator::default(),
             poll_time: None,
         }
     }
 
-    /// Makes it one of a server's workers.
-    pub fn serve(&mut self, socket: AsyncFd<Backend>, server: Server) {
-        self.moderator = Moderator::new(socket.get_ref().packet_capacity);
-        self.sockets.replace_socket(InterfaceId(0), Some(socket));
+    /// Makes it one of a server's workers. `sockets` is indexed by `InputQueue`.
+    pub fn serve(&mut self, sockets: [AsyncFd<Backend>; 2], server: Server) {
+        self.moderator = Moderator::new(sockets[0].get_ref().packet_capacity);
+        for (id, socket) in self.sockets.interface_ids().zip(sockets) {
+            self.sockets.replace_socket(id, Some(socket));
+        }
         self.sockets.is_server = true;
         self.server = Some(server);
     }
@@ -111,21 +123,14 @@ impl Driver {
         let is_paused = self
             .poll_time
             .is_some_and(|time| worker.read_clock() < time);
-        let (mut is_busy, mut has_input_backlog) = (false, false);
-        for interface in self.sockets.interface_ids().filter(|_| !is_paused) {
-            let Poll::Ready(has_more) =
-                self.sockets
-                    .poll_receive(context, interface, &mut self.received)
-            else {
-                continue;
-            };
-            has_input_backlog |= has_more;
-            let (mut state, now) = worker.lock();
-            // A connection that was handed over must arrive before the datagrams that follow it.
-            is_busy |= self.handle_commands(context, &mut state, now);
-            self.handle_messages(&mut state.endpoint, now, interface);
-            is_busy |= self.server.is_some() && self.plan_next_read(&state.endpoint, now, has_more);
-        }
+        let ReadOutcome {
+            mut is_busy,
+            has_input_backlog,
+        } = match &self.server {
+            _ if is_paused => ReadOutcome::default(),
+            Some(_) => self.read_input_queues(context, &worker),
+            None => self.read_interfaces(context, &worker),
+        };
 
         let (mut state, now) = worker.lock();
         state.endpoint.set_input_backlog(has_input_backlog);
@@ -173,6 +178,51 @@ impl Driver {
         }
     }
 
+    /// Client: reads one batch from each interface.
+    fn read_interfaces(&mut self, context: &mut Context, worker: &Worker) -> ReadOutcome {
+        let mut outcome = ReadOutcome::default();
+        for id in self.sockets.interface_ids() {
+            if let Poll::Ready(has_more) =
+                self.sockets.poll_receive(context, id, &mut self.received)
+            {
+                outcome.has_input_backlog |= has_more;
+                let (mut state, now) = worker.lock();
+                outcome.is_busy |= self.handle_commands(context, &mut state, now);
+                self.handle_messages(&mut state.endpoint, now, id);
+            }
+        }
+        outcome
+    }
+
+    /// Server: reads one batch from each input queue whose turn it is.
+    fn read_input_queues(&mut self, context: &mut Context, worker: &Worker) -> ReadOutcome {
+        let (mut outcome, mut datagram_count, mut last_read) = (ReadOutcome::default(), 0, None);
+        for queue in INPUT_QUEUES {
+            if self.input.should_read(queue)
+                && let Poll::Ready(has_more) =
+                    self.sockets
+                        .poll_receive(context, get_socket_id(queue), &mut self.received)
+            {
+                outcome.has_input_backlog |= has_more;
+                datagram_count += self.received.count_datagrams();
+                let sample = self
+                    .input
+                    .record_read(queue, self.received.last_arrival(), has_more);
+                let (mut state, now) = worker.lock();
+                // A connection that was handed over must arrive before the datagrams that follow it.
+                outcome.is_busy |= self.handle_commands(context, &mut state, now);
+                state.endpoint.record_input(now, queue, sample);
+                self.handle_messages(&mut state.endpoint, now, InterfaceId(0));
+                self.moderator.needs_short_pause |= !state.endpoint.is_busy();
+                last_read = Some(now);
+            }
+        }
+        if let Some(now) = last_read {
+            outcome.is_busy |= self.plan_next_read(now, datagram_count, outcome.has_input_backlog);
+        }
+        outcome
+    }
+
     fn handle_messages(&mut self, endpoint: &mut Endpoint, now: Instant, interface: InterfaceId) {
         endpoint.start_prefetch(self.received.first_datagrams());
         for (addresses, datagrams) in self.received.iter_messages() {
@@ -188,16 +238,16 @@ impl Driver {
         }
     }
 
-    /// Returns true if the socket is no longer polled, and has yet to be given the task's waker.
-    fn plan_next_read(&mut self, endpoint: &Endpoint, now: Instant, has_more: bool) -> bool {
+    /// Returns true if the sockets are no longer polled, and have yet to be given the task's waker.
+    fn plan_next_read(&mut self, now: Instant, datagram_count: usize, has_more: bool) -> bool {
         let moderator = &mut self.moderator;
-        moderator.needs_short_pause |=
-            std::mem::take(&mut self.sockets.has_sent_data) || !endpoint.is_busy();
-        moderator.record_read(now, self.received.count_datagrams(), !has_more);
+        moderator.needs_short_pause |= std::mem::take(&mut self.sockets.has_sent_data);
+        moderator.record_read(now, datagram_count, !has_more);
         let (pause_end, was_polled) = (moderator.pause_end(), self.poll_time.is_some());
-        let is_polled = self
-            .sockets
-            .set_polling(InterfaceId(0), pause_end.is_some());
+        let mut is_polled = false;
+        for id in self.sockets.interface_ids() {
+            is_polled |= self.sockets.set_polling(id, pause_end.is_some());
+        }
         self.poll_time = is_polled.then(|| pause_end.unwrap_or(now));
         was_polled && !is_polled
     }

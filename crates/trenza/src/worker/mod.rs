@@ -2,6 +2,7 @@
 
 mod confirmation;
 mod driver;
+mod input;
 mod moderation;
 mod pause;
 mod sinks;

@@ -93,7 +93,7 @@ impl PathValidator<'_> {
         if candidate.result.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
             // Responses to earlier challenges are still in the worker's queue.
-            let (queue_delay, _) = context.overload.get_report(now).unwrap_or_default();
+            let queue_delay = context.overload.get_queue_delay();
             let validation = candidate.validation.get_or_insert_with(|| {
                 Validation::new(2, challenge_timeout + queue_delay, timeout)
             });

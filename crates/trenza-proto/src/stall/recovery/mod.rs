@@ -212,7 +212,7 @@ impl StallRecovery<'_> {
     fn request_turn(&mut self, index: usize, stall_start: Instant) -> Option<Instant> {
         let (now, path) = (self.now, self.paths.get_mut(index)?);
         let link = path.get_link_mut(self.links)?;
-        if link.must_shed_copies(now) || !link.overload.permit_stall_probe(now, now - stall_start) {
+        if link.must_shed_copies(now) || link.overload.explains_stall(now, now - stall_start) {
             return None;
         }
         let deadline = self

@@ -262,6 +262,7 @@ impl StallRecovery<'_> {
         let Some(link) = self.links.get_mut(turn.link) else {
             return;
         };
+        link.charge_bypass_packet(self.now);
         let probes = &mut link.stall_probes;
         probes.on_probe_sent(self.now, length);
         if turn.share > MIN_LENGTH {
