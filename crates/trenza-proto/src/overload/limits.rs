@@ -1,6 +1,6 @@
-//! The limits by which a worker keeps its queue short: first on uploads, and then on handshakes and video.
+//! The limits by which a worker keeps its queue short: first on uploads, and then on handshakes.
 //!
-//! None limits itself. A new connection costs about 16 packets outside any congestion window, and
+//! Neither limits itself. A new connection costs about 16 packets outside any congestion window, and
 //! hundreds of delay-based senders each take the queue that the others keep for their baseline.
 
 use std::time::Duration;
@@ -22,10 +22,6 @@ const MAX_HANDSHAKE_WAIT: Duration = Duration::from_millis(50);
 
 /// In bytes per second on each link. The slowest supported link is never limited.
 pub(crate) const MIN_BULK_RATE: u64 = 32_000;
-/// A `bulk_rate` below `MIN_BULK_RATE` leaves uploads that minimum, and limits video to this multiple of it.
-pub(crate) const VIDEO_RATE_FACTOR: u64 = 64;
-/// Late video is lost, so its rate falls only by this divisor in one round.
-const VIDEO_DIVISOR: f32 = 1.125;
 /// The value of `bulk_rate` that means no limit.
 pub(super) const MAX_BULK_RATE: u64 = 1 << 27;
 /// A queue of this length halves the `bulk` rate in one round, and a shorter one cuts it in proportion.
@@ -39,8 +35,6 @@ const MAX_BULK_GROWTH: f32 = 0.25;
 pub(super) struct Round {
     pub(super) duration: Duration,
     pub(super) client_count: u64,
-    /// Whether the worker has measured a standing queue or drops where video waits.
-    pub(super) is_general_queue_delayed: bool,
     /// The rate of the busiest link, in bytes per second.
     pub(super) max_link_rate: u64,
     /// The handshakes started per second.
@@ -88,11 +82,7 @@ impl Limits {
             false => 1.0 + queue_delay.div_duration_f32(HALVING_DELAY).min(1.0),
         };
         self.bulk_growth = 0.0;
-        if self.bulk_rate > MIN_BULK_RATE {
-            self.reduce_bulk_rate(round, divisor);
-        } else if round.is_general_queue_delayed && round.max_handshake_wait <= MAX_HANDSHAKE_WAIT {
-            self.reduce_video_rate(round);
-        }
+        self.reduce_bulk_rate(round, divisor);
         let rate = match self.bulk_rate > MIN_BULK_RATE {
             true => self.handshake_rate * 15 / 16,
             false => self.handshake_rate.min(round.handshake_rate) * 2 / 3,
@@ -104,7 +94,7 @@ impl Limits {
     pub(super) fn distribute_spare_capacity(&mut self, round: Round) {
         let step_count = round.duration.div_duration_f32(MIN_ROUND_DURATION);
         self.bulk_growth = (self.bulk_growth + step_count * BULK_GROWTH_STEP).min(MAX_BULK_GROWTH);
-        if round.max_handshake_wait <= MAX_HANDSHAKE_WAIT || self.bulk_rate < MIN_BULK_RATE {
+        if round.max_handshake_wait <= MAX_HANDSHAKE_WAIT {
             let rate = self.bulk_rate as f32 * (1.0 + step_count * self.bulk_growth);
             self.bulk_rate = (rate as u64).min(MAX_BULK_RATE);
         } else if 4 * round.handshake_rate < 3 * self.handshake_rate {
@@ -115,15 +105,6 @@ impl Limits {
         let max_rate = (2 * round.handshake_rate).max(INITIAL_CLIENT_RATE * round.client_count);
         let growth = step_count as u64 * self.handshake_rate.max(round.client_count) / 8;
         self.handshake_rate = max_rate.min(self.handshake_rate + growth);
-    }
-
-    fn reduce_video_rate(&mut self, round: Round) {
-        // Links at about the minimum rate have no video to shed.
-        if round.max_link_rate > 2 * MIN_BULK_RATE {
-            let rate = self.bulk_rate.min(round.max_link_rate / VIDEO_RATE_FACTOR);
-            self.bulk_rate =
-                ((rate as f32 / VIDEO_DIVISOR) as u64).max(MIN_BULK_RATE / VIDEO_RATE_FACTOR);
-        }
     }
 
     fn reduce_bulk_rate(&mut self, round: Round, divisor: f32) {

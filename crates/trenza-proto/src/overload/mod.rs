@@ -15,8 +15,8 @@ use std::time::Duration;
 
 pub use self::input::{InputQueue, InputSample};
 use self::input::{MAX_QUEUE_DELAY, QueueMeter};
+pub(crate) use self::limits::MIN_BULK_RATE;
 use self::limits::{Limits, MAX_BULK_RATE, Round};
-pub(crate) use self::limits::{MIN_BULK_RATE, VIDEO_RATE_FACTOR};
 pub(crate) use self::load::Load;
 pub(crate) use self::upstream::LinkMeter;
 use self::upstream::UpstreamMeter;
@@ -133,15 +133,14 @@ impl OverloadController {
         }
         self.round_start = now;
         let handshake_count = std::mem::take(&mut self.handshake_count);
-        let [general, feed] = self.queues.each_mut().map(QueueMeter::finish_round);
         let round = Round {
             duration,
             client_count: client_count as u64,
-            is_general_queue_delayed: general.standing_delay > MAX_QUEUE_DELAY || general.has_drops,
             max_link_rate: self.upstream.finish_round(now),
             handshake_rate: (f64::from(handshake_count) / duration.as_secs_f64()) as u64,
             max_handshake_wait: std::mem::take(&mut self.max_handshake_wait),
         };
+        let [general, feed] = self.queues.each_mut().map(QueueMeter::finish_round);
         let delay = (general.standing_delay.max(feed.standing_delay)).max(self.upstream.delay());
         // A small socket buffer overflows before its delay is excessive.
         let delay = (delay > MAX_QUEUE_DELAY || general.has_drops || feed.has_drops)

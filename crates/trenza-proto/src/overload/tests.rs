@@ -236,36 +236,3 @@ proptest! {
         prop_assert!((0.9..1.1).contains(&ratio), "ratio = {ratio}");
     }
 }
-
-#[test]
-fn video_yields_only_to_a_queue_that_outlasts_the_cuts_of_uploads() {
-    let round = Round {
-        duration: MIN_ROUND_DURATION,
-        client_count: CLIENT_COUNT as u64,
-        is_general_queue_delayed: true,
-        max_link_rate: UPLOAD_RATE,
-        handshake_rate: 0,
-        max_handshake_wait: Duration::ZERO,
-    };
-    let storm = Round {
-        max_handshake_wait: DELAY,
-        ..round
-    };
-    let other_queue = Round {
-        is_general_queue_delayed: false,
-        ..round
-    };
-    for (round, round_count, expected) in [
-        (round, 5, false),
-        (round, 6, true),
-        (storm, 100, false),
-        (other_queue, 100, false),
-    ] {
-        let mut limits = Limits::default();
-        (0..round_count).for_each(|_| limits.shed_load(round, DELAY));
-        assert_eq!(
-            limits.bulk_rate() * VIDEO_RATE_FACTOR < UPLOAD_RATE,
-            expected
-        );
-    }
-}
