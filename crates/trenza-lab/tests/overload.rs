@@ -1,4 +1,4 @@
-//! A NAT's reboot that overloads every node, in virtual time.
+//! Disturbances that overload every node, in virtual time.
 
 use std::path::Path;
 use std::sync::LazyLock;
@@ -13,11 +13,19 @@ const RECOVERED_WINDOWS_S: [[f64; 2]; 2] = [[52.0, 65.0], [72.0, 90.0]];
 
 static REPORT: LazyLock<Report> = LazyLock::new(|| simulate_overload(|_| {}));
 
-/// Runs the scenario after `modify` has changed it.
+fn load_scenario(name: &str) -> Scenario {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    Scenario::load(&directory.join(name)).unwrap()
+}
+
+fn simulate_scenario(scenario: Scenario) -> Report {
+    let plan = Plan::new(scenario, 1.0, None).unwrap();
+    Report::new(&plan, simulate(&plan).unwrap(), None)
+}
+
+/// Runs the NAT's reboot after `modify` has changed its scenario.
 fn simulate_overload(modify: impl FnOnce(&mut Scenario)) -> Report {
-    let path = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("../../scenarios/nat_reboot_at_packet_limit.toml");
-    let mut scenario = Scenario::load(&path).unwrap();
+    let mut scenario = load_scenario("nat_reboot_at_packet_limit.toml");
     scenario
         .checks
         .extend(RECOVERED_WINDOWS_S.map(|window| Check {
@@ -26,8 +34,7 @@ fn simulate_overload(modify: impl FnOnce(&mut Scenario)) -> Report {
             ..Check::new(Level::Promise, Metric::RecoveryViolationCount)
         }));
     modify(&mut scenario);
-    let plan = Plan::new(scenario, 1.0, None).unwrap();
-    Report::new(&plan, simulate(&plan).unwrap(), None)
+    simulate_scenario(scenario)
 }
 
 #[test]
@@ -39,17 +46,7 @@ fn overload_ends_with_its_cause() {
 }
 
 #[test]
-fn overload_stalls_under_two_percent_of_the_flows() {
-    const MAX_STALL_COUNT: f64 = 22.0;
-    let stall_count = (REPORT.checks.iter())
-        .find(|outcome| outcome.check.metric == Metric::RecoveryViolationCount)
-        .and_then(|outcome| outcome.value);
-    assert!(stall_count.unwrap() <= MAX_STALL_COUNT, "{}", *REPORT);
-}
-
-#[test]
-#[should_panic(expected = "FAIL promise recovery_violation_count")]
-fn known_issue_overload_ends_behind_a_queue_of_seconds() {
+fn overload_ends_behind_a_queue_of_seconds() {
     for seed in [7003, 1, 2, 3] {
         let report = simulate_overload(|scenario| {
             scenario.seed = seed;
@@ -68,11 +65,41 @@ fn known_issue_overload_ends_behind_a_queue_of_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "FAIL promise recovery_violation_count")]
-fn known_issue_no_flow_stalls_during_the_overload() {
+fn no_flow_stalls_during_the_overload() {
     assert!(REPORT.is_success(), "{}", *REPORT);
     for seed in 1..=5 {
         let report = simulate_overload(|scenario| scenario.seed = seed);
         assert!(report.is_success(), "{report}");
+    }
+}
+
+/// The node's packets per second from 45 to 55 s, in which no flow may stall. A `fault` ends by 35 s.
+fn measure_final_packet_rate(packet_limit: u32, fault: Option<&str>) -> f64 {
+    let mut scenario = load_scenario("regressions/pause_behind_a_packet_limit.toml");
+    (scenario.warmup_s, scenario.duration_s) = (45.0, 55.0 + scenario.drain_s);
+    scenario.node_limit.as_mut().unwrap().packets_per_s = packet_limit;
+    scenario.faults = Vec::from_iter(fault.map(|fault| toml::from_str(fault).unwrap()));
+    scenario.checks = vec![Check {
+        max: Some(0.0),
+        window_s: Some([45.0, 55.0]),
+        ..Check::new(Level::Promise, Metric::RecoveryViolationCount)
+    }];
+    let report = simulate_scenario(scenario);
+    assert!(report.is_success(), "{fault:?}: {report}");
+    report.backend.received_packets_per_s
+}
+
+#[test]
+fn packet_rate_returns_to_its_earlier_level_after_a_disturbance() {
+    let steady_rate = measure_final_packet_rate(1_000_000, None);
+    for fault in [
+        "kind = 'black_hole' \n at_s = 25 \n duration_s = 10",
+        "kind = 'node_pause' \n at_s = 33 \n duration_s = 1.5 \n node_index = 0",
+    ] {
+        let rate = measure_final_packet_rate((steady_rate / 0.72) as u32, Some(fault));
+        assert!(
+            rate < 1.1 * steady_rate,
+            "{fault}: {rate} packets/s, steady_rate = {steady_rate}"
+        );
     }
 }

@@ -3,6 +3,7 @@
 
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpStream};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use toml::toml;
@@ -11,6 +12,7 @@ use trenza_cli::testbed::{Feed, FeedRate, Service, Testbed};
 
 use crate::operations::*;
 use crate::socket_addresses::{add_service, bind_listener};
+use crate::support::PROGRAM;
 use crate::udp_forwarding::bind_socket;
 
 const FLOOD_DURATION: Duration = Duration::from_secs(4);
@@ -142,4 +144,28 @@ fn a_feed_continues_during_a_flood_of_initial_packets() {
             );
         }
     }
+}
+
+#[test]
+fn a_feed_needs_no_optional_option_of_the_gateways_udp_sockets() {
+    let mut testbed = create_clean_testbed(1, 2, 200);
+    let gateway = &mut testbed.gateways[0];
+    gateway.merge_config(toml! { workers = 2 }).unwrap();
+    // Without -f, only the calls of the main thread fail. Its first twelve are those of the UDP sockets.
+    let mut strace = Command::new("strace");
+    strace
+        .args([
+            "-Dqq",
+            "--trace=setsockopt",
+            "--inject=setsockopt:error=ENOPROTOOPT:when=1..12",
+        ])
+        .args([PROGRAM, "gateway", "--config"])
+        .arg(gateway.config_path());
+    gateway.process = Some(gateway.spawn_logged(&mut strace).unwrap());
+    testbed.agents[1].start().unwrap();
+    measure_age(&testbed, "no socket options", || {
+        std::thread::sleep(Duration::from_secs(1))
+    });
+    let log = testbed.gateways[0].read_log();
+    assert!(log.contains("the kernel cannot steer"), "{log}");
 }

@@ -65,6 +65,7 @@ fn run_filter(program: &[FilterInstruction], packet: &[u8]) -> Option<u32> {
             (5, 0x4) => counter += usize::from(if a & operand != 0 { jt } else { jf }),
             (6, 0x1) => return Some(a),
             (7, 0) => x = a,
+            (7, 8) => a = x,
             _ => panic!("unknown opcode {code:#x}"),
         }
     }

@@ -187,3 +187,18 @@ fn merged_messages_keep_their_datagram_boundaries() {
     assert!(datagrams.iter().map(|(_, data)| data.len()).eq(lengths));
     assert_eq!(message_count, 4);
 }
+
+#[test]
+fn group_socket_reports_arrival_times_and_drops() {
+    let mut group = UdpIo::bind_group("127.0.0.1:0".parse().unwrap(), 1, &mut []).unwrap();
+    let (mut sender, receiver) = (bind_socket("127.0.0.1:0"), &mut group[0]);
+    system::set_option(receiver.as_fd(), libc::SOL_SOCKET, libc::SO_RCVBUF, 0).unwrap();
+    let (start, mut batch) = (std::time::SystemTime::now(), ReceiveBatch::new(64));
+    // A drop is reported with the next datagram that enters the socket.
+    while batch.last_arrival().total_drop_count.is_none() {
+        assert!(start.elapsed().unwrap() < Duration::from_secs(10));
+        (0..50).for_each(|_| send_datagram(&mut sender, address_to(receiver), &[0; 1000]));
+        let _ = receiver.receive(&mut batch);
+    }
+    assert!((start..=std::time::SystemTime::now()).contains(&batch.last_arrival().time.unwrap()));
+}
