@@ -1,5 +1,6 @@
 //! A local file that is being uploaded, and the checks of whether its producer has finished.
 
+pub mod mappings;
 mod writers;
 
 use std::fs::{File, Metadata};
@@ -56,6 +57,8 @@ pub struct SourceFile {
     file: Arc<File>,
     /// The same file in the upper layer of its overlay. It is never read.
     upper_file: Option<Arc<File>>,
+    /// Whether no lease shows the file's mappings.
+    hides_mappings: bool,
     pub name: String,
     pub fingerprint: Fingerprint,
     /// The ctime when the file was opened, or at the last verification that updates it.
@@ -88,9 +91,13 @@ impl SourceFile {
     }
 
     /// Makes [`Self::ensure_finished`] see the mappings of a file on overlayfs.
-    pub fn with_upper_file(self, file: Option<File>) -> Self {
+    pub fn with_upper_file(self, file: Option<File>, hides_mappings: bool) -> Self {
         let upper_file = file.map(Arc::new);
-        Self { upper_file, ..self }
+        Self {
+            upper_file,
+            hides_mappings,
+            ..self
+        }
     }
 
     /// Only the last component of `path` is used, as the name.
@@ -103,6 +110,7 @@ impl SourceFile {
         Ok(Self {
             file: Arc::new(file),
             upper_file: None,
+            hides_mappings: false,
             name: name.to_owned(),
             fingerprint: Fingerprint::from(&metadata),
             verified_change_time: get_change_time(&metadata),
@@ -151,7 +159,8 @@ impl SourceFile {
     /// Like [`Self::verify_content`], but also fails if the file has a writer. The lease comes first, so
     /// that the hash covers every write of a writer that ends during it.
     pub async fn verify_finished_content(&mut self, sha256: &[u8; 32]) -> Result<()> {
-        self.ensure_finished()?;
+        let source = self.clone();
+        tokio::task::spawn_blocking(move || source.ensure_finished()).await??;
         self.verified_change_time = self.verify_version(sha256, || ()).await?;
         Ok(())
     }
@@ -260,6 +269,9 @@ impl SourceFile {
     pub fn ensure_finished(&self) -> Result<()> {
         for file in [&self.file].into_iter().chain(&self.upper_file) {
             ensure!(!has_writer(file)?, FileChanged);
+        }
+        if self.hides_mappings {
+            ensure!(!mappings::has_writable_mapping(&self.file)?, FileChanged);
         }
         self.ensure_unchanged()
     }

@@ -116,7 +116,7 @@ impl Directory {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(FileChanged.into()),
             result => result?,
         };
-        Ok(SourceFile::from_file(file, name)?.with_upper_file(upper_file))
+        Ok(SourceFile::from_file(file, name)?.with_upper_file(upper_file, self.hides_mappings()))
     }
 
     /// A file that is only in a lower layer has never been opened for writing.

@@ -35,11 +35,14 @@ use super::restored_name::{
 };
 use super::sync_log::{Integrity, SyncLog};
 use crate::status::SpoolStatus;
+use crate::upload::source::mappings::has_hidden_mappings;
 use crate::upload::source::{FileChanged, SourceFile, get_change_time};
 
 /// The retained files take at most the free bytes and the free inodes divided by this. They thus
 /// shrink to nothing as a producer fills the disk.
 const FREE_SPACE_DIVISOR: u64 = 4;
+/// The retention of a file whose writers cannot be ruled out. Only a lack of space ends it.
+const UNLIMITED_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
 /// Bounds the memory of the schedule.
 const MAX_FILE_COUNT: u64 = 16_384;
 /// The checks that run at once, so that the hash of one large file delays no deletion.
@@ -194,7 +197,14 @@ impl Retention {
         /// The unit of `st_blocks`.
         const BLOCK_LENGTH: u64 = 512;
         let block_count = metadata.map_or(0, Metadata::blocks);
-        let expiry = Instant::now() + self.duration.saturating_sub(age);
+        let may_be_mapped = self.spool.hides_mappings()
+            && metadata.is_none_or(|metadata| has_hidden_mappings(metadata.uid()));
+        let duration = if may_be_mapped {
+            UNLIMITED_DURATION
+        } else {
+            self.duration
+        };
+        let expiry = Instant::now() + duration.saturating_sub(age);
         let file = RetainedFile {
             name,
             change_time: Default::default(),

@@ -83,8 +83,8 @@ impl Uploader {
         restore_removed_files(&directory)?;
         if directory.hides_mappings() {
             warn!(
-                "spool_directory is on an overlay whose upperdir is out of reach, so a producer \
-                 that maps its file must keep it open or use a temporary name"
+                "spool_directory is on an overlay whose upperdir is out of reach, so saved files \
+                 stay until space is short if their owner's /proc/<pid>/maps are unreadable"
             );
         }
         let sync_log = Arc::new(Mutex::new(sync_log));

@@ -348,15 +348,22 @@ fn a_reader_of_a_saved_file_delays_no_later_file_with_its_name() {
     set_retention(&mut testbed, 1);
     fs::write(&path, "first").unwrap();
     let reader = fs::File::open(&path).unwrap();
+    assign_unused_owner(&reader);
     testbed.start().unwrap();
     wait_until("the first file's removal", || !path.exists());
     fs::write(&path, "second").unwrap();
+    assign_unused_owner(&fs::File::open(&path).unwrap());
     wait_until("the second file's removal", || !path.exists());
     drop(reader);
     wait_until("the deletions", || list_retained_files(spool).is_empty());
     for content in ["first", "second"] {
         assert_eq!(count_saved_files(&testbed, content), 1);
     }
+}
+
+/// A file's retention ends only if its owner has no unreadable process, which root may have on the host.
+fn assign_unused_owner(file: &fs::File) {
+    std::os::unix::fs::fchown(file, Some(61_234), None).unwrap();
 }
 
 fn count_saved_files(testbed: &Testbed, content: &str) -> usize {
@@ -528,6 +535,7 @@ fn a_file_that_grew_beside_a_reader_is_not_saved_again_at_its_close() {
     wait_until("the log", || spool.join(".trenza-synced").exists());
     fs::write(spool.join(".report"), "first").unwrap();
     let reader = fs::File::open(spool.join(".report")).unwrap();
+    assign_unused_owner(&reader);
     fs::rename(spool.join(".report"), &path).unwrap();
     wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
     run_script(spool, "printf second >> report");
@@ -670,11 +678,19 @@ fn a_mapping_is_seen_in_a_bind_mounted_subdirectory_of_an_overlay() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
-#[should_panic(expected = "the mapped file is deleted")]
-fn a_mapping_outlasts_the_retention_if_the_upper_layer_is_out_of_reach() {
+fn a_mapping_is_seen_if_the_upper_layer_is_out_of_reach() {
     let (mut testbed, mounts) = create_overlay_testbed();
     set_retention(&mut testbed, 0);
     testbed.start().unwrap();
+    assert_mapped_write_is_saved(&testbed, &mounts[0].directory, 61_234, set_length, false);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_mapping_that_the_agent_cannot_see_outlasts_the_retention() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    set_retention(&mut testbed, 0);
+    start_unprivileged_agent(&mut testbed);
     let spool = &mounts[0].directory;
     write_through_mapping(spool, 0, write_content, false, || {
         let is_kept = (list_retained_files(spool)
@@ -683,4 +699,5 @@ fn a_mapping_outlasts_the_retention_if_the_upper_layer_is_out_of_reach() {
         .any(|path| fs::read(path).is_ok_and(|content| content == b"v"));
         assert!(is_kept, "the mapped file is deleted");
     });
+    wait_until("the last version", || count_saved_files(&testbed, "x") == 1);
 }
