@@ -76,6 +76,8 @@ struct DirectoryListener {
 
 impl DirectoryListener {
     fn bind(state_directory: &Path) -> io::Result<Self> {
+        // A recursive creation would report a failed disk as "File exists".
+        state_directory.try_exists()?;
         let mut builder = std::fs::DirBuilder::new();
         builder
             .recursive(true)

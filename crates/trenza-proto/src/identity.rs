@@ -165,6 +165,7 @@ fn decode_directory_string(attribute: &AttributeTypeAndValue<'_>) -> Option<Stri
         Tag::UniversalString => Some(UniversalString::try_from(value).ok()?.string()),
         // OpenSSL writes and reads this type as ISO 8859-1.
         Tag::TeletexString => Some(value.data.iter().copied().map(char::from).collect()),
+        Tag::VisibleString => Some(value.as_visiblestring().ok()?.string()),
         _ => attribute.as_str().ok().map(str::to_owned),
     }
 }

@@ -18,14 +18,17 @@ pub(crate) fn load_secret(state_directory: Option<&Path>) -> Result<[u8; 32], En
         return Ok(rand::random());
     };
     let path = directory.join(FILE_NAME);
-    match read_secret(&path) {
+    let result = match read_secret(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             create_secret(directory, &path).and_then(|()| read_secret(&path))
         }
         result => result,
-    }
-    .or_else(|error| {
-        if !is_disk_fault(&error) {
+    };
+    result.or_else(|error| {
+        // A kernel or a seccomp filter refuses a system call in this way. A file's mode gives EACCES.
+        let lacks_call = matches!(error.raw_os_error(), Some(libc::ENOSYS | libc::EPERM));
+        let is_empty = error.kind() == ErrorKind::UnexpectedEof;
+        if !(is_disk_fault(&error) || lacks_call || is_empty) {
             return Err(EndpointError::from_file(&path, error));
         }
         tracing::warn!(?path, %error, "using a secret that ends with this process");
@@ -47,6 +50,11 @@ pub fn is_disk_fault(error: &io::Error) -> bool {
 
 fn read_secret(path: &Path) -> io::Result<[u8; 32]> {
     let contents = fs::read(path)?;
+    // A damaged disk leaves such a file, and no format version is empty or all zeros.
+    if contents.iter().all(|byte| *byte == 0) {
+        let message = "the file has lost its content; delete it to create a new secret";
+        return Err(io::Error::new(ErrorKind::UnexpectedEof, message));
+    }
     let secret = contents
         .strip_prefix(HEADER)
         .and_then(|secret| secret.try_into().ok());
@@ -99,6 +107,16 @@ mod tests {
             .permissions()
             .mode();
         assert_eq!(mode & 0o777, 0o600);
+    }
+
+    #[test]
+    fn a_file_that_has_lost_its_content_gives_a_random_secret() {
+        let directory = tempfile::tempdir().unwrap();
+        for length in [0, 48] {
+            fs::write(directory.path().join(FILE_NAME), vec![0; length]).unwrap();
+            let load = || load_secret(Some(directory.path())).unwrap();
+            assert_ne!(load(), load());
+        }
     }
 
     #[test]
