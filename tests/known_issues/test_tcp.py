@@ -17,10 +17,10 @@ ENTRIES = [
     create_check("forwarding.check_outage_backlog_on_slow_link", "the slowly arriving backlog may look like an overload"),
     create_check("forwarding.check_burst_with_one_hung_address", "an attempt to the hung address holds the vehicle's permit"),
     create_check("forwarding.check_failover_from_overload_with_batches", "the queue shrinks between batches"),
-    create_check("forwarding.check_response_before_reset", "a busy host can delay the response beyond its reset"),
-    create_check("forwarding.check_realtime_response_before_reset", "a reset after a forwarded FIN is not delayed"),
-    create_check("forwarding.check_response_after_client_half_close", "a busy host can delay the response beyond its reset"),
-    create_check("forwarding.check_realtime_response_after_client_half_close", "a reset after a forwarded FIN is not delayed"),
+    create_regression("forwarding.check_response_before_reset"),
+    create_regression("forwarding.check_realtime_response_before_reset"),
+    create_regression("forwarding.check_response_after_client_half_close"),
+    create_regression("forwarding.check_realtime_response_after_client_half_close"),
 ]
 # fmt: on
 

@@ -24,6 +24,7 @@ pub struct TrafficCounters {
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
     dropped_datagram_count: AtomicU64,
+    dropped_message_count: AtomicU64,
 }
 
 /// Counts one stream as open. Dropped without [`finish`](Self::finish), it counts a failure.
@@ -75,6 +76,10 @@ impl TrafficCounters {
         add_to_counter(&self.dropped_datagram_count, count);
     }
 
+    pub fn record_dropped_message(&self) {
+        add_to_counter(&self.dropped_message_count, 1);
+    }
+
     pub fn take_snapshot(&self) -> Traffic {
         let opened_count = self.opened_count.load(Relaxed);
         Traffic {
@@ -84,6 +89,7 @@ impl TrafficCounters {
             sent_bytes: self.sent_bytes.load(Relaxed),
             received_bytes: self.received_bytes.load(Relaxed),
             dropped_datagram_count: self.dropped_datagram_count.load(Relaxed),
+            dropped_message_count: self.dropped_message_count.load(Relaxed),
         }
     }
 }

@@ -16,15 +16,12 @@ mod udp_flow;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::future::OptionFuture;
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 
 use self::delay_notices::NoticeHistory;
 pub use self::delay_notices::{
@@ -42,6 +39,7 @@ use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
 use crate::relay::dialer::{ServiceDialer, UdpSources, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
+use crate::relay::tcp::ProgramSocket;
 use crate::relay::udp::{QueueBudget, ServiceSocket};
 use crate::relay::{TrafficCounters, tcp};
 use crate::status::ServiceStatus;
@@ -118,21 +116,22 @@ impl Service {
             }
         })
         .await?;
-        // The relay closes the socket only as it completes.
-        let descriptor = socket.as_raw_fd();
         // Boxed so that the tasks of other classes keep no room for it.
         let monitor = (origin.class == ClassName::Realtime)
-            .then(|| ReadDelay::new(&socket).ok())
+            .then(|| ReadDelay::new(&socket.stream).ok())
             .flatten()
             .map(|delay| Box::pin(self.monitor.monitor_tcp_flow(&origin.vehicle, delay)));
         let result = tokio::select! {
             biased;
-            result = tcp::relay(socket, send, receive, &self.counters) => result,
-            error = wait_until_unreachable(descriptor, origin.class) => {
+            result = tcp::relay(&socket, send, receive) => result,
+            error = wait_until_unreachable(&socket, origin.class) => {
                 self.record_attempt(Err(error))
             }
             Some(never) = OptionFuture::from(monitor) => match never {},
         };
+        if let Err(error) = &result {
+            socket.report_dropped_message(self.config.name.as_str(), error);
+        }
         record.finish(result)
     }
 
@@ -173,12 +172,13 @@ impl Service {
         )?)
     }
 
-    async fn connect_tcp(&self, origin: &Origin) -> Result<TcpStream> {
+    async fn connect_tcp(&self, origin: &Origin) -> Result<Arc<ProgramSocket>> {
         let connection = (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into());
-        let mut socket = self.record_attempt(connection.await)?;
+        let socket = self.record_attempt(connection.await)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
         let header = self.build_proxy_header(origin, socket.peer_addr()?)?;
-        socket.write_all(&header).await?;
+        let socket = ProgramSocket::for_service(socket, &self.counters);
+        socket.write_header(&header)?;
         Ok(socket)
     }
 

@@ -304,6 +304,9 @@ pub struct Traffic {
     pub sent_bytes: u64,
     pub received_bytes: u64,
     pub dropped_datagram_count: u64,
+    /// Failed TCP connections whose program had closed, and whose bytes may not have been delivered.
+    #[serde(default)]
+    pub dropped_message_count: u64,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]

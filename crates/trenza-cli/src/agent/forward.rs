@@ -3,28 +3,27 @@
 mod feed;
 mod resumable;
 mod service_state;
+mod tcp;
 mod udp_flow;
 
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result, bail};
-use tokio::net::{TcpListener, TcpStream};
+use anyhow::{Context, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{info, warn};
 use trenza::resumable::Client;
 
-use self::feed::{FeedFlow, FeedState};
+use self::feed::FeedState;
 use self::service_state::ServiceStates;
 use super::dialer::Dialer;
 use crate::config::{ForwardConfig, Protocol};
-use crate::daemon::listener::{accept_with_retry, bind_tcp_listener};
-use crate::protocol::{AGENT_STOP_REASON, Refusal, Request, Stream};
-use crate::relay::poll_budget::PollBudget;
-use crate::relay::stream::{ByteReceiver, ByteSender};
-use crate::relay::{TrafficCounters, tcp, udp};
+use crate::daemon::listener::bind_tcp_listener;
+use crate::protocol::Refusal;
+use crate::relay::tcp::create_socket;
+use crate::relay::{TrafficCounters, udp};
 use crate::status::ForwardStatus;
 
 pub struct Forward {
@@ -67,7 +66,7 @@ impl Forward {
         let forward;
         match config.protocol {
             Protocol::Tcp => {
-                let socket = tcp::create_socket(config.listen).with_context(describe)?;
+                let socket = create_socket(config.listen).with_context(describe)?;
                 let listener = bind_tcp_listener(socket, config.listen).with_context(describe)?;
                 forward = create(listener.local_addr()?);
                 let marker_name =
@@ -106,58 +105,6 @@ impl Forward {
         let connection = self.dialer.watch_connection().borrow().clone();
         connection
             .is_some_and(|each| !each.is_stalled() && each.rate_estimate(self.dialer.class) > 0)
-    }
-
-    async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
-        let budget = PollBudget::default();
-        loop {
-            let (socket, client) =
-                accept_with_retry(self.config.class.into(), || listener.accept()).await;
-            let forward = Arc::clone(&self);
-            tokio::spawn(budget.limit_future(async move {
-                forward.counters.record_open();
-                let feed_flow = forward.track_tcp_flow(&socket);
-                let result = forward.relay_tcp(socket, &feed_flow).await;
-                feed_flow.record_result(&result);
-                forward.record_close(client, result);
-            }));
-        }
-    }
-
-    async fn relay_tcp(&self, socket: TcpStream, feed_flow: &FeedFlow<'_>) -> Result<()> {
-        // Boxed so that the task of an idle connection does not keep room for these futures.
-        if let Some(session) = Box::pin(self.find_session()).await? {
-            feed_flow.record_stream(None);
-            return self.relay_resumable_tcp(&session, socket, feed_flow).await;
-        }
-        let request = Request::Tcp {
-            service: self.config.service.clone(),
-            class: self.config.class,
-        };
-        let lease = Box::pin(self.dialer.acquire()).await?;
-        tcp::check_socket(&socket)?;
-        let mut stream = Box::pin(Stream::open(&lease.connection, &request)).await?;
-        feed_flow.record_stream(Some(&lease.connection));
-        let _token = self.plain_streams.token();
-        let relay = self.relay_socket(socket, &mut stream.send, &mut stream.receive, feed_flow);
-        let Some(result) = self.shutdown.run_until_cancelled(relay).await else {
-            // A reset is repeated until it is acknowledged, unlike the close of the connection.
-            stream.abort(0);
-            Box::pin(lease.connection.ping_peer()).await?;
-            bail!(AGENT_STOP_REASON);
-        };
-        result.inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
-    }
-
-    async fn relay_socket(
-        &self,
-        socket: TcpStream,
-        sender: &mut impl ByteSender,
-        receiver: &mut impl ByteReceiver,
-        feed_flow: &FeedFlow<'_>,
-    ) -> Result<()> {
-        let mut sender = feed_flow.track_sender(sender);
-        tcp::relay(socket, &mut sender, receiver, &self.counters).await
     }
 
     fn record_close(&self, client: SocketAddr, result: Result<()>) {

@@ -51,4 +51,8 @@ impl ByteReceiver for PlainReceiver<'_> {
 
     /// The worker would write to a sink as soon as the gateway has answered.
     fn set_sink(&mut self, _: &Arc<impl StreamSink + 'static>) {}
+
+    fn stop(&mut self, code: u64) {
+        self.receive.stop(code);
+    }
 }

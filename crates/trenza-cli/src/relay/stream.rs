@@ -11,11 +11,8 @@ pub trait ByteSender: Send + Sync {
     fn finish(&mut self) -> Result<()>;
     fn finished(&self) -> impl Future<Output = Result<()>> + Send;
     fn reset(&mut self, code: u64);
-    /// Whether the peer derives a feed's state from resets, so that the stream must not end cleanly
-    /// while one is delayed. Valid before the first write.
-    fn must_report_reset(&self) -> bool {
-        false
-    }
+    /// The written bytes that the other end of the stream does not have yet.
+    fn count_unacknowledged_bytes(&self) -> u64;
 }
 
 /// The methods of [`RecvStream`] with the same names.
@@ -30,6 +27,8 @@ pub trait ByteReceiver: Send + Sync {
     fn create_pause_guard(&self) -> PauseGuard;
 
     fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>);
+
+    fn stop(&mut self, code: u64);
 }
 
 /// Waits for `guard`, which belongs to `receive`. Fails if the stream was reset in the meantime.
@@ -77,6 +76,11 @@ impl ByteSender for SendStream {
     fn reset(&mut self, code: u64) {
         self.reset(code);
     }
+
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        self.written_offset()
+            .saturating_sub(self.acknowledged_offset())
+    }
 }
 
 impl ByteReceiver for RecvStream {
@@ -98,6 +102,10 @@ impl ByteReceiver for RecvStream {
     fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>) {
         self.set_sink(sink);
     }
+
+    fn stop(&mut self, code: u64) {
+        self.stop(code);
+    }
 }
 
 impl ByteSender for resumable::Sender {
@@ -115,6 +123,11 @@ impl ByteSender for resumable::Sender {
 
     fn reset(&mut self, code: u64) {
         self.reset(code);
+    }
+
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        self.written_offset()
+            .saturating_sub(self.confirmed_offset())
     }
 }
 
@@ -137,4 +150,7 @@ impl ByteReceiver for resumable::Receiver {
     fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>) {
         self.set_sink(sink);
     }
+
+    /// The reset of the sending half ends both directions.
+    fn stop(&mut self, _: u64) {}
 }

@@ -1,47 +1,57 @@
 //! One TCP connection on one stream. Neither direction holds a buffer while it is idle.
+//!
+//! The state machines `outbound` and `inbound` make the decisions, and this module moves the bytes.
+//! An error of the socket is an event for both, and by itself ends neither.
 
+mod inbound;
 mod info;
+mod outbound;
+mod socket;
 
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
-use std::net::{Shutdown, SocketAddr};
-use std::os::fd::AsRawFd;
+use std::net::SocketAddr;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
 use socket2::{SockRef, Socket};
-use tokio::io::{Interest, ReadBuf};
-use tokio::net::TcpStream;
-use trenza::{PauseGuard, StreamSink};
+use tokio::io::ReadBuf;
+use trenza::PauseGuard;
 
+use self::inbound::Inbound;
 pub use self::info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
+use self::outbound::State;
+use self::socket::Directions;
+pub use self::socket::{ClientTable, ProgramSocket};
 use super::stream::{ByteReceiver, ByteSender, confirm_stream};
-use super::{TrafficCounters, add_to_counter};
 use crate::backoff::Backoff;
 use crate::daemon::listener::create_tcp_socket;
+use crate::protocol::find_error_code;
 
+/// Ends a stream whose sender's program has closed, and so cannot take the bytes that came for it.
+/// Unlike after an abort, the receiver first delivers that program's bytes, which have all arrived.
+const SENDER_CLOSED_CODE: u64 = 8;
 const CHUNK_LENGTH: usize = 32 << 10;
 /// A message up to this length is read in one call, and held in memory if its stream is blocked.
 const MESSAGE_LENGTH: usize = 1024;
+/// A program may write this much to one that has closed before it has read that one's last byte.
+const MAX_DISCARDED_LENGTH: usize = 64 << 20;
 /// Longest delay between two checks of a socket whose last bytes wait for their reader.
 const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The value of `tcpi_state` after the peer's FIN.
-const TCP_CLOSE_WAIT: u8 = 8;
-/// The least time between a program's last byte and the reset of its stream, if it may have closed
-/// with unread input. It allows for one transmission, and for no outage (journal/response-before-a-reset.md).
-const MIN_RESET_INTERVAL: Duration = Duration::from_millis(40);
+/// The delay between two checks of a stream whose bytes precede a reset.
+const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Creates a socket whose peer gets a reset if the process dies or drops it, until [`relay`] has
 /// finished. Accepted sockets inherit these options from a listening one.
 ///
-/// Keepalive stays off: a probe to a program that has written and closed causes a reset, which would
-/// discard its data while that still waits for coverage.
+/// Keepalive stays off: a probe to a program that has written and closed causes a reset that looks
+/// like an abort.
 pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = create_tcp_socket(address)?;
     socket.set_linger(Some(Duration::ZERO))?;
@@ -51,177 +61,129 @@ pub fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
-/// The program's socket, to which the worker writes directly while the relay waits for its stream.
-struct SocketSink {
-    socket: TcpStream,
-    counters: Arc<TrafficCounters>,
-    /// Locked during each write of the worker. A write that fails takes the socket's error, after
-    /// which a read reports a clean end.
-    write_error: Mutex<Option<io::Error>>,
-    /// Whether the relay's FIN followed the program's, and no byte was outstanding. The program can
-    /// then no longer abort, and a reset only shows that its kernel has discarded the closed socket.
-    ignores_reset: AtomicBool,
-    /// Whether [`Self::delay_reset`] has taken the socket's error.
-    has_delayed_reset: AtomicBool,
-    /// See [`ByteSender::must_report_reset`].
-    must_report_reset: bool,
-    /// Whether the relay has forwarded a FIN in either direction.
-    has_forwarded_fin: AtomicBool,
-}
-
-impl SocketSink {
-    fn check_error(&self) -> io::Result<()> {
-        match check_socket(&self.socket) {
-            Err(_) if self.ignores_reset.load(Relaxed) => Ok(()),
-            Ok(()) if self.has_delayed_reset.load(Relaxed) => {
-                Err(ErrorKind::ConnectionReset.into())
-            }
-            result => result,
-        }
-    }
-
-    /// Returns `result`, but that of a reset only once the program's last bytes have had time to leave.
-    async fn delay_reset(&self, result: Result<()>) -> Result<()> {
-        if result.as_ref().is_err_and(anyhow::Error::is::<io::Error>)
-            && let Some(delay) = self.compute_reset_delay()
-        {
-            self.has_delayed_reset.store(true, Relaxed);
-            // Boxed so that the task of an idle connection keeps no room for it.
-            Box::pin(tokio::time::sleep(delay)).await;
-        }
-        result
-    }
-
-    /// The rest of `MIN_RESET_INTERVAL`. The kernel's time of arrival includes a pause of this process.
-    fn compute_reset_delay(&self) -> Option<Duration> {
-        if self.must_report_reset && self.has_forwarded_fin.load(Relaxed) {
-            return None;
-        }
-        let info = read_tcp_info(self.socket.as_raw_fd()).ok()?;
-        let age = Duration::from_millis(info.tcpi_last_data_recv.into());
-        (info.tcpi_data_segs_out > 0 && info.tcpi_data_segs_in > 0 && age < MIN_RESET_INTERVAL)
-            .then(|| MIN_RESET_INTERVAL - age)
-    }
-
-    /// Whether a FIN followed the `read_length` bytes that have emptied the socket. After a reset,
-    /// a read reports the end without one too. The kernel counts a FIN as one received byte.
-    fn has_fin_after(&self, read_length: u64) -> bool {
-        let descriptor = self.socket.as_raw_fd();
-        read_tcp_info(descriptor).is_ok_and(|info| info.tcpi_bytes_received == read_length + 1)
-    }
-
-    async fn wait_for_error(&self) -> io::Error {
-        let _ = self.socket.ready(Interest::ERROR).await;
-        if self.ignores_reset.load(Relaxed) {
-            return pending().await;
-        }
-        (self.check_error().err()).unwrap_or(ErrorKind::ConnectionReset.into())
-    }
-
-    fn shut_down_writing(&self) -> io::Result<()> {
-        let info = read_tcp_info(self.socket.as_raw_fd())?;
-        // This fails if the program has aborted since.
-        SockRef::from(&self.socket).shutdown(Shutdown::Write)?;
-        let is_complete = info.tcpi_state == TCP_CLOSE_WAIT
-            && info.tcpi_unacked == 0
-            && info.tcpi_notsent_bytes == 0;
-        self.ignores_reset.store(is_complete, Relaxed);
-        Ok(())
-    }
-}
-
-impl StreamSink for SocketSink {
-    fn try_write(&self, bytes: &[u8]) -> usize {
-        let mut write_error = self.write_error.lock().unwrap();
-        // The runtime's record of the socket's readiness would cost a cache miss.
-        match SockRef::from(&self.socket).send_with_flags(bytes, libc::MSG_NOSIGNAL) {
-            Ok(length) => {
-                self.counters.record_received_bytes(length);
-                return length;
-            }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-            Err(error) => *write_error = Some(error),
-        }
-        0
-    }
-}
-
-/// Fails if the program has reset `socket`. The runtime reports that only after its next poll.
-pub fn check_socket(socket: &TcpStream) -> io::Result<()> {
-    socket.take_error()?.map_or(Ok(()), Err)
-}
-
 /// Relays both directions to their ends, and resets `send` after an error. A caller that cancels
 /// this resets `send` itself, since a finished stream that is dropped continues its delivery.
+///
+/// An `io::Error` means that the program on `socket` has ended the connection.
 pub async fn relay(
-    socket: TcpStream,
+    socket: &Arc<ProgramSocket>,
     send: &mut impl ByteSender,
     receive: &mut impl ByteReceiver,
-    counters: &Arc<TrafficCounters>,
 ) -> Result<()> {
-    check_socket(&socket)?;
-    let sink = Arc::new(SocketSink {
-        socket,
-        counters: Arc::clone(counters),
-        write_error: Mutex::default(),
-        ignores_reset: AtomicBool::new(false),
-        has_delayed_reset: AtomicBool::new(false),
-        must_report_reset: send.must_report_reset(),
-        has_forwarded_fin: AtomicBool::new(false),
-    });
-    receive.set_sink(&sink);
-    let socket = &sink.socket;
+    socket.check_for_reset();
     let guard = DeliveryGuard {
         pause_guard: receive.create_pause_guard(),
-        has_sent_end: AtomicBool::new(false),
+        is_outbound_complete: AtomicBool::new(false),
     };
     let both_directions = async {
+        // The inbound direction comes first, so that bytes which arrive with a reset precede it.
         tokio::try_join!(
-            async {
-                sink.delay_reset(copy_to_stream(&sink, send).await).await?;
-                guard.has_sent_end.store(true, Relaxed);
-                Ok(())
-            },
-            async {
-                let result = copy_to_socket(receive, &sink, &guard).await;
-                sink.delay_reset(result).await
-            },
+            biased;
+            copy_to_socket(receive, socket, &guard),
+            run_outbound(socket, send, &guard),
         )
     };
-    let reset = async {
-        sink.delay_reset(Err(sink.wait_for_error().await.into()))
-            .await
-    };
+    let is_closed_and_delivered =
+        |each: &Directions| each.outbound.state() == State::Closed && each.outbound.is_delivered();
     let result = tokio::select! {
         biased;
-        // Notices a reset while neither direction is reading or writing the socket. It comes first
-        // because Linux keeps the bytes and the FIN readable that a program has since aborted.
-        Err(error) = reset => Err(error),
+        // This comes first because Linux keeps the bytes and the FIN of an aborted socket readable.
+        error = socket.wait_for_abort() => Err(error.into()),
         result = both_directions => result,
+        () = socket.wait_until(|each| {
+            is_closed_and_delivered(each) && each.inbound == Inbound::Truncated
+        }) => Err(io::Error::from(ErrorKind::BrokenPipe).into()),
     };
-    result.inspect_err(|_| send.reset(0))?;
-    SockRef::from(socket).set_linger(None)?;
-    Ok(wait_for_close(&sink).await?)
+    let result = match result {
+        Ok(((), outbound_result)) => close_socket(socket, outbound_result).await,
+        Err(error) => Err(error),
+    };
+    if result.is_err() {
+        let is_empty = send.count_unacknowledged_bytes() == 0;
+        socket.update(|each| each.is_stream_empty = is_empty);
+        let code = match socket.inspect(is_closed_and_delivered) {
+            true => SENDER_CLOSED_CODE,
+            false => 0,
+        };
+        send.reset(code);
+        receive.stop(code);
+    }
+    result
 }
 
 /// Waits until the program's kernel has acknowledged every byte. Linux discards the unsent bytes of
 /// a closed descriptor once its reader has paused for a few minutes (`tcp_orphan_retries`).
-async fn wait_for_close(sink: &SocketSink) -> io::Result<()> {
+async fn close_socket(socket: &ProgramSocket, outbound_result: Result<()>) -> Result<()> {
+    if outbound_result.is_ok() {
+        SockRef::from(&socket.stream).set_linger(None)?;
+    }
     // After both shutdowns the socket is always ready, so there is no event to wait for.
     let mut backoff = Backoff::new(MAX_CLOSE_CHECK_INTERVAL);
-    while sink.socket.peer_addr().is_ok() {
-        backoff.sleep().await;
+    loop {
+        socket.check_for_reset();
+        match socket.inspect(|each| (each.outbound.state(), each.inbound)) {
+            (State::Open, _) if socket.count_unacknowledged_bytes() > 0 => backoff.sleep().await,
+            (State::Open, _) | (State::Closed, Inbound::Closed) => return outbound_result,
+            _ => return Err(io::Error::from(ErrorKind::ConnectionReset).into()),
+        }
     }
-    sink.check_error()
 }
 
-async fn copy_to_stream(sink: &SocketSink, send: &mut impl ByteSender) -> Result<()> {
-    let socket = &sink.socket;
-    let (mut has_backlog, mut read_length) = (false, 0);
-    loop {
+/// The inner error is one that has to wait for the end of the inbound direction.
+async fn run_outbound(
+    socket: &ProgramSocket,
+    send: &mut impl ByteSender,
+    guard: &DeliveryGuard,
+) -> Result<Result<()>> {
+    let result = match copy_to_stream(socket, send).await {
+        Err(error) if find_error_code(&error) != Some(SENDER_CLOSED_CODE) => return Err(error),
+        result => result,
+    };
+    guard.is_outbound_complete.store(true, Relaxed);
+    if result.is_err() {
+        // Boxed so that the task of an idle connection keeps no room for it.
+        Box::pin(discard_output(socket)).await?;
+    }
+    Ok(result)
+}
+
+/// Reads until the inbound direction has ended, since a program that cannot write may stop reading.
+async fn discard_output(socket: &ProgramSocket) -> Result<()> {
+    let mut discarded_length = 0;
+    while discarded_length <= MAX_DISCARDED_LENGTH {
         tokio::select! {
             biased;
-            result = poll_fn(|context| socket.poll_read_ready(context)) => result?,
+            () = socket.wait_until(|each| each.inbound == Inbound::ShutDown) => return Ok(()),
+            result = socket.stream.readable() => result?,
+        }
+        match read_message(socket) {
+            Some(message) if message.is_empty() => return Ok(()),
+            Some(message) => discarded_length += message.len(),
+            None => {}
+        }
+        tokio::task::consume_budget().await;
+    }
+    socket.counters.record_dropped_message();
+    tracing::warn!(
+        discarded_length,
+        "dropped a message whose receiver writes and does not read"
+    );
+    Err(anyhow!(
+        "{discarded_length} bytes were written to a closed program"
+    ))
+}
+
+async fn copy_to_stream(socket: &ProgramSocket, send: &mut impl ByteSender) -> Result<()> {
+    let mut has_backlog = false;
+    loop {
+        let wait_for_input = async {
+            poll_fn(|context| socket.stream.poll_read_ready(context)).await?;
+            socket.wait_until(|each| each.outbound.may_forward()).await;
+            io::Result::Ok(())
+        };
+        tokio::select! {
+            biased;
+            result = wait_for_input => result?,
             // The stream is not finished yet, so this reports only its failure.
             result = send.finished() => return result.and(Err(anyhow!("stream ended early"))),
         }
@@ -231,30 +193,53 @@ async fn copy_to_stream(sink: &SocketSink, send: &mut impl ByteSender) -> Result
         };
         match length {
             Some(0) => break,
-            Some(length) => {
-                sink.counters.record_sent_bytes(length);
-                read_length += length as u64;
-            }
+            Some(length) => socket.counters.record_sent_bytes(length),
             None => continue,
         }
+        socket.update(|each| each.outbound.handle_progress(Instant::now()));
         has_backlog = length >= Some(MESSAGE_LENGTH);
     }
-    let error = (sink.check_error().err()).or_else(|| sink.write_error.lock().unwrap().take());
-    if error.is_none()
-        || (!sink.must_report_reset
-            && sink.compute_reset_delay().is_some()
-            && sink.has_fin_after(read_length))
-    {
+    // Boxed so that the task of an idle connection keeps no room for it.
+    Box::pin(deliver_end(socket, send)).await
+}
+
+/// Waits until the stream's peer has all that was read, and the FIN. Without one, it never succeeds.
+async fn deliver_end(socket: &ProgramSocket, send: &mut impl ByteSender) -> Result<()> {
+    socket.check_for_reset();
+    socket.wait_until(|each| each.outbound.may_forward()).await;
+    let has_fin = socket.inspect(|each| each.outbound.state() == State::Open) || socket.has_fin();
+    if has_fin {
         send.finish()?;
-        sink.has_forwarded_fin.store(true, Relaxed);
     }
-    error.map_or(Ok(()), Err)?;
-    send.finished().await
+    let report_progress = async {
+        (socket.wait_until(|each| matches!(each.outbound.state(), State::Flushing { .. }))).await;
+        let mut length = send.count_unacknowledged_bytes();
+        while length > 0 && socket.inspect(|each| each.outbound.state() != State::Closed) {
+            tokio::time::sleep(FLUSH_CHECK_INTERVAL).await;
+            if std::mem::replace(&mut length, send.count_unacknowledged_bytes()) > length {
+                socket.update(|each| each.outbound.handle_progress(Instant::now()));
+            }
+        }
+        has_fin
+    };
+    tokio::select! {
+        biased;
+        result = send.finished() => result?,
+        false = report_progress => {}
+    }
+    socket.update(|each| each.outbound.handle_delivery());
+    match has_fin {
+        true => Ok(()),
+        false => pending().await,
+    }
 }
 
 /// Moves up to `MESSAGE_LENGTH` bytes, and returns their number, or `None` if there were none to read.
-async fn transfer_message(socket: &TcpStream, send: &mut impl ByteSender) -> Result<Option<usize>> {
-    let Some(message) = read_message(socket)? else {
+async fn transfer_message(
+    socket: &ProgramSocket,
+    send: &mut impl ByteSender,
+) -> Result<Option<usize>> {
+    let Some(message) = read_message(socket) else {
         return Ok(None);
     };
     let mut length = 0;
@@ -264,32 +249,44 @@ async fn transfer_message(socket: &TcpStream, send: &mut impl ByteSender) -> Res
     Ok(Some(length))
 }
 
-fn read_message(socket: &TcpStream) -> io::Result<Option<Vec<u8>>> {
+fn read_message(socket: &ProgramSocket) -> Option<Vec<u8>> {
     let mut buffer = [0; MESSAGE_LENGTH];
     // A short read does not show that the socket is drained: Linux also stops at an urgent byte.
-    match socket.try_read(&mut buffer) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
-        result => Ok(Some(buffer[..result?].to_vec())),
+    match socket.stream.try_read(&mut buffer) {
+        Ok(length) => {
+            socket.update(|each| each.read_length += length as u64);
+            return Some(buffer[..length].to_vec());
+        }
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+        Err(_) => socket.record_reset(),
     }
+    None
 }
 
 /// Like [`transfer_message`], for as many bytes as `send` accepts. The rest stays in the socket, so
 /// thousands of blocked connections hold no chunk each.
 fn poll_transfer_backlog(
     context: &mut Context<'_>,
-    socket: &TcpStream,
+    socket: &ProgramSocket,
     send: &mut impl ByteSender,
 ) -> Poll<Result<Option<usize>>> {
     let mut storage = [MaybeUninit::uninit(); CHUNK_LENGTH];
     let mut chunk = ReadBuf::uninit(&mut storage);
-    let length = match socket.poll_peek(context, &mut chunk)? {
-        Poll::Pending => return Poll::Ready(Ok(None)),
-        Poll::Ready(0) => return Poll::Ready(Ok(Some(0))),
-        Poll::Ready(_) => ready!(pin!(send.write(chunk.filled())).poll(context))?,
+    let length = match socket.stream.poll_peek(context, &mut chunk) {
+        Poll::Ready(Ok(0)) => return Poll::Ready(Ok(Some(0))),
+        Poll::Ready(Ok(_)) if socket.inspect(|each| each.outbound.may_forward()) => {
+            ready!(pin!(send.write(chunk.filled())).poll(context))?
+        }
+        Poll::Ready(Err(_)) => {
+            socket.record_reset();
+            return Poll::Ready(Ok(None));
+        }
+        _ => return Poll::Ready(Ok(None)),
     };
     // With MSG_TRUNC, TCP discards the bytes instead of copying them (tcp(7)).
     let discarded_length =
-        SockRef::from(socket).recv_with_flags(&mut storage[..length], libc::MSG_TRUNC)?;
+        SockRef::from(&socket.stream).recv_with_flags(&mut storage[..length], libc::MSG_TRUNC)?;
+    socket.update(|each| each.read_length += discarded_length as u64);
     Poll::Ready(match discarded_length == length {
         true => Ok(Some(length)),
         false => Err(anyhow!(
@@ -301,61 +298,81 @@ fn poll_transfer_backlog(
 /// After a pause, delays the bytes that the other program may have sent again after a reset.
 struct DeliveryGuard {
     pause_guard: PauseGuard,
-    /// Whether the peer has acknowledged the end of the opposite direction.
-    has_sent_end: AtomicBool,
+    /// Whether the peer has acknowledged the end of the opposite direction, or its program has closed.
+    is_outbound_complete: AtomicBool,
 }
 
 impl DeliveryGuard {
     async fn wait_for_confirmation(&self, receive: &impl ByteReceiver) -> Result<()> {
-        match confirm_stream(receive, &self.pause_guard).await {
+        let Err(error) = confirm_stream(receive, &self.pause_guard).await else {
+            return Ok(());
+        };
+        // The outbound direction may have its result in this same poll.
+        tokio::task::yield_now().await;
+        match self.is_outbound_complete.load(Relaxed) {
             // Both directions have arrived whole, so the other program has seen a clean end, and
             // its peer may have left for that reason.
-            Err(_) if self.has_sent_end.load(Relaxed) => {
-                receive.failed().now_or_never().map_or(Ok(()), Err)
-            }
-            result => result,
+            true => receive.failed().now_or_never().map_or(Ok(()), Err),
+            false => Err(error),
         }
     }
 }
 
 async fn copy_to_socket(
     receive: &mut impl ByteReceiver,
-    sink: &SocketSink,
+    socket: &Arc<ProgramSocket>,
     guard: &DeliveryGuard,
 ) -> Result<()> {
-    let (socket, counters) = (&sink.socket, &sink.counters);
     // Returns the bytes that have to wait.
     let write_directly = |chunk: &[u8]| {
-        add_to_counter(&counters.received_bytes, chunk.len());
-        let length = match guard.pause_guard.is_peer_confirmed() {
-            true => try_write(socket, chunk)?,
+        socket.counters.record_received_bytes(chunk.len());
+        let length = match guard.pause_guard.is_peer_confirmed() && !chunk.is_empty() {
+            true => socket.write_bytes(chunk),
             false => 0,
         };
-        io::Result::Ok(chunk[length..].to_vec())
+        chunk[length..].to_vec()
     };
-    while let Some(remainder) = receive.read_with(write_directly).await?.transpose()? {
-        if !remainder.is_empty() {
-            // Boxed so that the task of an idle connection keeps no room for it.
-            Box::pin(write_remainder(socket, &remainder, receive, guard)).await?;
+    let mut has_sink = false;
+    loop {
+        if !has_sink && socket.inspect(|each| each.inbound.is_confirmed()) {
+            receive.set_sink(socket);
+            has_sink = true;
+        }
+        match receive.read_with(write_directly).await? {
+            Some(remainder) if remainder.is_empty() => {}
+            // Boxed so that the task of an idle connection keeps no room for them.
+            Some(remainder) => {
+                Box::pin(write_remainder(socket, &remainder, receive, guard)).await?
+            }
+            None => break Box::pin(wait_for_permission(socket, receive, guard)).await?,
         }
         tokio::task::consume_budget().await;
     }
-    guard.wait_for_confirmation(receive).await?;
-    sink.has_forwarded_fin.store(true, Relaxed);
-    Ok(sink.shut_down_writing()?)
+    socket.shut_down_writing();
+    Ok(())
+}
+
+/// Waits until the next bytes or the FIN may be written.
+async fn wait_for_permission(
+    socket: &ProgramSocket,
+    receive: &impl ByteReceiver,
+    guard: &DeliveryGuard,
+) -> Result<()> {
+    socket.wait_until(|each| !each.inbound.is_blocked()).await;
+    guard.wait_for_confirmation(receive).await
 }
 
 async fn write_remainder(
-    socket: &TcpStream,
+    socket: &ProgramSocket,
     mut chunk: &[u8],
     receive: &impl ByteReceiver,
     guard: &DeliveryGuard,
 ) -> Result<()> {
     let write = async {
         while !chunk.is_empty() {
-            socket.writable().await?;
-            guard.wait_for_confirmation(receive).await?;
-            chunk = &chunk[try_write(socket, chunk)?..];
+            socket.stream.writable().await?;
+            wait_for_permission(socket, receive, guard).await?;
+            chunk = &chunk[socket.write_bytes(chunk)..];
         }
         Ok(())
     };
@@ -363,13 +380,5 @@ async fn write_remainder(
         biased;
         error = receive.failed() => Err(error),
         result = write => result,
-    }
-}
-
-/// Returns how many bytes the socket has accepted, which may be none.
-fn try_write(socket: &TcpStream, chunk: &[u8]) -> io::Result<usize> {
-    match socket.try_write(chunk) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
-        result => result,
     }
 }

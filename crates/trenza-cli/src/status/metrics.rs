@@ -66,6 +66,7 @@ const TRAFFIC: &[Definition<Traffic>] = &[
     ("service_sent_bytes", Counter, "Payload sent into the tunnel", |t| t.sent_bytes as f64),
     ("service_received_bytes", Counter, "Payload received from the tunnel", |t| t.received_bytes as f64),
     ("service_dropped_datagrams", Counter, "Datagrams given up", |t| t.dropped_datagram_count as f64),
+    ("service_dropped_messages", Counter, "TCP messages given up after their sender had closed", |t| t.dropped_message_count as f64),
 ];
 
 #[rustfmt::skip]

@@ -99,6 +99,11 @@ impl Sender {
         self.driver.lock().stream.id()
     }
 
+    /// The offset of the next byte to write.
+    pub fn written_offset(&self) -> u64 {
+        self.driver.lock().stream.written_offset()
+    }
+
     /// The other end has received every byte below this offset, which does not mean that it has saved them.
     pub fn confirmed_offset(&self) -> u64 {
         self.driver.lock().stream.confirmed_offset()

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::FutureExt;
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use trenza::resumable::{
     Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
@@ -15,11 +14,12 @@ use trenza::{ReadExactError, RecvStream};
 
 use super::Forward;
 use super::feed::FeedFlow;
+use super::tcp::relay_socket;
 use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer};
 use crate::config::ForwardConfig;
 use crate::connector::protocol::InstanceId;
 use crate::protocol::{Refusal, Request, encode_message};
-use crate::relay::tcp;
+use crate::relay::tcp::ProgramSocket;
 use crate::status::SessionState;
 
 pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
@@ -119,14 +119,13 @@ impl Forward {
     pub(super) async fn relay_resumable_tcp(
         &self,
         session: &Session,
-        socket: TcpStream,
+        socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
     ) -> Result<()> {
-        tcp::check_socket(&socket)?;
         let (mut sender, mut receiver) = self.open_resumable_stream(session, StreamKind::Bytes)?;
         tokio::select! {
             biased;
-            result = self.relay_socket(socket, &mut sender, &mut receiver, feed_flow) => result,
+            result = relay_socket(socket, &mut sender, &mut receiver, feed_flow) => result,
             () = self.shutdown.cancelled() => {
                 sender.reset(0);
                 bail!(SHUTDOWN_REASON)

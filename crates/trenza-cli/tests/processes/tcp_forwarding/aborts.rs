@@ -13,7 +13,7 @@ fn abort_socket(socket: TcpStream) {
     (SockRef::from(&socket).set_linger(Some(Duration::ZERO))).unwrap();
 }
 
-fn start_testbed(has_connector: bool) -> Testbed {
+pub(super) fn start_testbed(has_connector: bool) -> Testbed {
     let mut testbed = create_clean_testbed(1, 1, 200);
     if has_connector {
         testbed.add_connectors(1).unwrap();
@@ -135,7 +135,7 @@ fn a_reset_passes_a_draining_gateway_that_takes_no_new_attachment() {
     }
 }
 
-/// The pause only ensures that the reset arrives before the relay has read a byte.
+/// After a pause of over 1 s, the service may have repeated its message another way.
 #[test]
 fn no_byte_of_a_half_closed_response_leaves_after_its_abort() {
     for has_connector in [false, true] {
@@ -146,7 +146,7 @@ fn no_byte_of_a_half_closed_response_leaves_after_its_abort() {
         pause_node(node);
         write_request(&open.server);
         abort_socket(open.server);
-        sleep(Duration::from_millis(50));
+        sleep(Duration::from_millis(1050));
 
         node.send_signal(Signal::CONT).unwrap();
         assert_read_reset(&open.client);
@@ -212,7 +212,7 @@ fn close_with_unread_input(
     (bytes, has_clean_end)
 }
 
-/// A busy host can delay a relay beyond `MIN_RESET_INTERVAL`, so some messages may still be lost.
+/// A client's reset without a FIN is an abort, whose bytes a busy host may not send in time.
 #[test]
 fn a_message_precedes_the_reset_of_a_close_with_unread_input() {
     for has_connector in [false, true] {
@@ -234,7 +234,11 @@ fn a_message_precedes_the_reset_of_a_close_with_unread_input() {
             );
             let expected = (b"message".to_vec(), has_fin);
             let count = results.iter().filter(|result| **result == expected).count();
-            assert!(count >= 20, "{count} of 30 messages arrived with {case}");
+            let min_count = if is_response || has_fin { 30 } else { 20 };
+            assert!(
+                count >= min_count,
+                "{count} of 30 messages arrived with {case}"
+            );
         }
     }
 }

@@ -5,6 +5,7 @@ use std::process::Command;
 
 use trenza_emulator::Direction;
 
+use super::aborts::start_testbed;
 use super::*;
 use crate::support::set_outages;
 
@@ -49,4 +50,103 @@ fn their_bytes_arrive_although_the_readers_half_close_draws_a_reset() {
     for reader in &readers {
         assert!(read_to_end(reader) == data);
     }
+}
+
+fn connect_from(source: SocketAddr, destination: SocketAddr) -> TcpStream {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&source.into()).unwrap();
+    socket.connect(&destination.into()).unwrap();
+    socket.into()
+}
+
+#[test]
+fn their_bytes_arrive_although_a_new_connection_reuses_the_port() {
+    for has_connector in [false, true] {
+        let mut testbed = start_testbed(has_connector);
+        let open = testbed.connect(0, Service::Records).unwrap();
+        let forward = open.client.peer_addr().unwrap();
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        // No other test takes a port of this address.
+        let mut source = SocketAddr::from(([127, 8, 0, 1], 0));
+        let expected = [10, 1000, 50_000].map(generate_bytes);
+        for message in expected.iter().rev() {
+            let mut client = connect_from(source, forward);
+            source = client.local_addr().unwrap();
+            client.write_all(message).unwrap();
+            close_and_expire_socket(client);
+        }
+
+        set_outages(&mut testbed, &[0], &[]);
+        let mut messages =
+            [(); 3].map(|()| read_to_end(&testbed.accept(Service::Records).unwrap()));
+        messages.sort_by_key(Vec::len);
+        assert!(messages == expected);
+        wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 1);
+        assert_eq!(
+            get_status(&testbed.agents[0])["forwards"][1]["failed_count"],
+            0
+        );
+    }
+}
+
+/// The service reads only after the agent has ended the stream, and its buffers hold part of the message.
+#[test]
+fn their_bytes_arrive_although_a_greeting_draws_a_reset() {
+    for has_connector in [false, true] {
+        let testbed = start_testbed(has_connector);
+        let Connection {
+            mut client,
+            mut server,
+            ..
+        } = testbed.connect(0, Service::Records).unwrap();
+        SockRef::from(&server).set_recv_buffer_size(70_000).unwrap();
+        let data = generate_bytes(200_000);
+        client.write_all(&data).unwrap();
+        close_and_expire_socket(client);
+        server.write_all(b"greeting").unwrap();
+        wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
+
+        assert!(read_to_end(&server) == data);
+        wait_until("the service's reset", || server.write(b"more").is_err());
+        let status = get_status(&testbed.agents[0]);
+        assert_eq!(status["forwards"][1]["dropped_message_count"], 0);
+    }
+}
+
+#[test]
+fn a_message_that_is_refused_is_counted() {
+    let mut testbed = create_clean_testbed(1, 1, 1);
+    let forward = add_extra_forward(&mut testbed);
+    testbed.start().unwrap();
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    connect(forward).write_all(b"message").unwrap();
+    set_outages(&mut testbed, &[0], &[]);
+    let index = get_status(&testbed.agents[0])["forwards"]
+        .as_array()
+        .unwrap()
+        .len()
+        - 1;
+    let pointer = format!("/forwards/{index}/dropped_message_count");
+    wait_for_status(&testbed.agents[0], &pointer, 1);
+}
+
+#[test]
+fn a_complete_message_waits_for_a_gateway_for_longer_than_an_open_connection() {
+    let mut testbed = start_testbed(false);
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(&mut testbed.agents[0]);
+    testbed.agents[0].start().unwrap();
+    let [_, open_client] = [true, false].map(|is_closed| {
+        let mut client = testbed.dial(0, Service::Records).unwrap();
+        client.write_all(b"message").unwrap();
+        (!is_closed).then_some(client)
+    });
+    assert_read_reset(&open_client.unwrap());
+
+    set_outages(&mut testbed, &[0], &[]);
+    assert_eq!(
+        read_to_end(&testbed.accept(Service::Records).unwrap()),
+        b"message"
+    );
 }

@@ -28,4 +28,8 @@ impl<S: ByteSender> ByteSender for FeedSender<'_, '_, S> {
     fn reset(&mut self, code: u64) {
         self.sender.reset(code);
     }
+
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        self.sender.count_unacknowledged_bytes()
+    }
 }

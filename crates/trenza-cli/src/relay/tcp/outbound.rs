@@ -1,0 +1,195 @@
+//! The direction from a program's socket to its stream (journal/tcp-relay-states.md).
+//!
+//! Invariant: the bytes that the relay's kernel has acknowledged are delivered unless the program
+//! has aborted them. A reset is an abort only if nothing else explains it, and an aborted direction
+//! always ends within a bounded time of its last progress.
+
+#[cfg(test)]
+mod tests;
+
+use std::time::{Duration, Instant};
+
+/// The least time from a reset that may be no abort to the reset of the stream. It allows for one
+/// transmission, and for Linux to repeat a SYN that has hit an old connection.
+const MIN_RESET_DELAY: Duration = Duration::from_millis(40);
+/// A reset may be a close with unread input if the relay sees it this soon after the last byte.
+/// After a longer pause of the relay, the program may have repeated its message elsewhere.
+const MAX_CLOSE_DELAY: Duration = Duration::from_secs(1);
+/// The bytes before such a close are given up after this time without progress. It covers the
+/// failure of a link beside one with an RTT of 650 ms.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest wait for a repeated SYN. The initial RTO is 1 s, or 3 s in older stacks (RFC 6298 section 2.1).
+const REUSE_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Which program is at the other end of the socket.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    /// It has connected to the relay.
+    Client,
+    /// The relay has connected to it.
+    Service,
+}
+
+/// What the kernel shows of a socket that has been reset.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Reset {
+    /// Whether a FIN came before the reset.
+    pub has_fin: bool,
+    /// Whether a segment of the relay was unacknowledged. A closed socket answers one with a reset.
+    pub has_segment_in_flight: bool,
+    /// Whether each side has sent data, which a close with unread input after a message requires.
+    pub has_exchanged_data: bool,
+    /// The time since the arrival of the program's last byte.
+    pub data_age: Duration,
+    /// The time since the arrival of the program's last segment with an ACK, such as its FIN.
+    pub ack_age: Duration,
+    /// All received segments, including the reset.
+    pub segment_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum State {
+    /// The socket has not been reset.
+    Open,
+    /// The program had closed before the reset. All of its bytes and their end are delivered.
+    Closed,
+    /// The program may have closed with unread input. Its bytes are forwarded until `deadline`.
+    Flushing {
+        deadline: Instant,
+        end_time: Instant,
+    },
+    /// Nothing more is forwarded. The reset is an abort unless the port is reused before `end_time`.
+    Holding {
+        end_time: Instant,
+    },
+    Aborted,
+}
+
+pub struct Outbound {
+    role: Role,
+    state: State,
+    /// The received segments up to the FIN, if the relay saw that before any reset.
+    fin_segment_count: Option<u32>,
+    has_fin_before_reset: bool,
+    is_port_reused: bool,
+    is_delivered: bool,
+}
+
+impl Outbound {
+    pub fn new(role: Role) -> Self {
+        Self {
+            role,
+            state: State::Open,
+            fin_segment_count: None,
+            has_fin_before_reset: false,
+            is_port_reused: false,
+            is_delivered: false,
+        }
+    }
+
+    pub fn state(&self) -> State {
+        self.state
+    }
+
+    /// Whether bytes or their end may go from the socket to the stream.
+    pub fn may_forward(&self) -> bool {
+        !matches!(self.state, State::Holding { .. } | State::Aborted)
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.is_delivered
+    }
+
+    /// When to call [`handle_timeout`](Self::handle_timeout).
+    pub fn get_timeout(&self) -> Option<Instant> {
+        match self.state {
+            State::Flushing { deadline, .. } => Some(deadline),
+            State::Holding { end_time } => Some(end_time),
+            _ => None,
+        }
+    }
+
+    /// The program's FIN has arrived, as one of `segment_count` segments.
+    pub fn handle_fin(&mut self, segment_count: u32) {
+        self.fin_segment_count = Some(segment_count);
+    }
+
+    /// Only the first call has an effect.
+    pub fn handle_reset(&mut self, now: Instant, reset: &Reset) {
+        if self.state != State::Open {
+            return;
+        }
+        self.has_fin_before_reset = reset.has_fin;
+        let end_time = now + self.compute_reuse_timeout(reset);
+        self.state = if reset.has_fin && (self.is_port_reused || reset.has_segment_in_flight) {
+            State::Closed
+        } else if reset.has_exchanged_data && reset.data_age < MAX_CLOSE_DELAY && !self.is_delivered
+        {
+            let timeout = match self.waits_for_delivery() {
+                true => FLUSH_TIMEOUT,
+                false => MIN_RESET_DELAY.saturating_sub(reset.data_age),
+            };
+            State::Flushing {
+                deadline: now + timeout,
+                end_time: end_time.max(now + timeout.min(MIN_RESET_DELAY)),
+            }
+        } else {
+            State::Holding { end_time }
+        };
+        self.handle_timeout(now);
+    }
+
+    /// A new connection has come from the program's address and port, so its socket is gone. This
+    /// may precede or follow the reset that the new connection's SYN has caused.
+    pub fn handle_port_reuse(&mut self) {
+        self.is_port_reused = true;
+        if self.has_fin_before_reset && self.state != State::Aborted {
+            self.state = State::Closed;
+        }
+    }
+
+    /// The stream has taken more bytes, or its peer has acknowledged more.
+    pub fn handle_progress(&mut self, now: Instant) {
+        if self.waits_for_delivery()
+            && let State::Flushing { deadline, .. } = &mut self.state
+        {
+            *deadline = now + FLUSH_TIMEOUT;
+        }
+    }
+
+    /// The stream's peer has acknowledged all that the program has sent.
+    pub fn handle_delivery(&mut self) {
+        self.is_delivered = true;
+        if let State::Flushing { end_time, .. } = self.state {
+            self.state = State::Holding { end_time };
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        while self.get_timeout().is_some_and(|time| time <= now) {
+            self.state = match self.state {
+                State::Flushing { end_time, .. } => State::Holding { end_time },
+                _ => State::Aborted,
+            };
+        }
+    }
+
+    /// A client's reset without a FIN is how it cancels a request, which must not leave much later.
+    fn waits_for_delivery(&self) -> bool {
+        self.role == Role::Service || self.has_fin_before_reset
+    }
+
+    /// A SYN from a reused port gets a challenge ACK (RFC 5961 section 4.2). Its sender answers with
+    /// a reset, and then repeats the SYN. A reset that directly follows the FIN had no such SYN.
+    fn compute_reuse_timeout(&self, reset: &Reset) -> Duration {
+        let may_follow_syn = match self.fin_segment_count {
+            Some(count) => reset.segment_count.wrapping_sub(count) > 1,
+            None => reset.ack_age >= MIN_RESET_DELAY,
+        };
+        match self.role == Role::Client && reset.has_fin {
+            true if may_follow_syn => REUSE_TIMEOUT,
+            true => MIN_RESET_DELAY,
+            false => Duration::ZERO,
+        }
+    }
+}
