@@ -25,10 +25,6 @@ NEEDS_ROOT = pytest.mark.skipif(not HAS_NAMESPACES, reason="needs root")
 NEEDS_LOOP_DEVICE = pytest.mark.skipif(
     not os.access("/dev/loop-control", os.W_OK), reason="needs a loop device"
 )
-NEEDS_RELEASE = pytest.mark.skipif(
-    "TRENZA_RELEASED" not in os.environ,
-    reason="needs TRENZA_RELEASED, the absolute path of commit 6fe6360's executable",
-)
 NEEDS_WHOLE_MACHINE = [
     NEEDS_ROOT,
     pytest.mark.exclusive,

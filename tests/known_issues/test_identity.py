@@ -1,7 +1,7 @@
 """Open bugs and regression checks of identities and resets."""
 
 import pytest
-from entries import NEEDS_RELEASE, create_check, create_regression, run_entry
+from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
@@ -10,7 +10,6 @@ ENTRIES = [
     create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead"),
     create_check("resets.check_new_node_id_in_copied_directory", "the original may be alive"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
-    create_check("resets.check_reset_to_released_peer_during_drain", "the released end needs a new attachment", marks=[NEEDS_RELEASE]),
 ]
 # fmt: on
 

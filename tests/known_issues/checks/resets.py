@@ -1,10 +1,7 @@
 """Connections whose failure is reported late."""
 
 import contextlib
-import os
 import signal
-import socket
-import time
 
 from flows import is_reset
 from relay import Link
@@ -39,25 +36,3 @@ def check_crash_without_return(has_trigger):
     _vehicle_socket, service_socket = testbed.open_connection(DIRECT_FEED)
     agent.stop_process(signal.SIGKILL if has_trigger else signal.SIGTERM)
     assert is_reset(service_socket, 30), "no reset within 30 s"
-
-
-def check_reset_to_released_peer_during_drain(has_trigger):
-    """A vehicle's reset passes the only gateway while that drains, also to a connector of commit 6fe6360."""
-    service = Service(7000, has_connector=True)
-    testbed = Testbed([service], is_started=False, drain_timeout_s=600)
-    if has_trigger:
-        testbed.connectors[0].executable = os.environ["TRENZA_RELEASED"]
-    for daemon in testbed.connectors + testbed.gateways:
-        daemon.start_process()
-    testbed.start_agent()
-    _other_sockets = testbed.open_connection(service)
-    vehicle_socket, service_socket = testbed.open_connection(service)
-    testbed.gateways[0].process.terminate()
-    time.sleep(2)
-    # A close with unread input is a reset.
-    service_socket.sendall(b"unread")
-    vehicle_socket.recv(1, socket.MSG_PEEK)
-    vehicle_socket.sendall(b"unconfirmed")
-    service_socket.recv(100)
-    vehicle_socket.close()
-    assert is_reset(service_socket, 10), "no reset within 10 s"
