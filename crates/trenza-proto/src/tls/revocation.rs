@@ -152,7 +152,9 @@ impl RevocationList {
         let is_later = self.is_later_than(previous);
         let is_outdated = (previous.next_update).is_some_and(|time| time < self.this_update);
         let is_settled = |(serial, is_hold): (&Vec<u8>, &bool)| {
-            self.entries.contains_key(serial) || (is_later && (*is_hold || is_outdated))
+            // A hold must not replace a permanent entry, or lifting it would reinstate the certificate.
+            (self.entries.get(serial)).is_some_and(|is_new_hold| *is_hold || !is_new_hold)
+                || (is_later && (*is_hold || is_outdated))
         };
         self.has_same_issuer(previous) && previous.entries.iter().all(is_settled)
     }

@@ -63,8 +63,8 @@ fn a_later_list_lifts_a_hold_although_it_omits_another_entry() {
     );
 }
 
-/// The first list has a hold and the entries of `index`, an OpenSSL database. The second has none.
-fn check_lifted_hold(index: &str, has_numbers: bool) {
+/// The vehicle's certificate is `other/own.pem`, of the OpenSSL authority in `other`.
+fn create_openssl_testbed() -> Testbed {
     let mut testbed = create_clean_testbed(1, 1, 200);
     create_openssl_authority(&testbed, "other", "-subj /CN=Other");
     let options =
@@ -76,19 +76,52 @@ fn check_lifted_hold(index: &str, has_numbers: bool) {
         "pki/ca.pem",
         &read_files(&testbed, &["pki/ca.pem", "other/ca.pem"]),
     );
+    testbed
+}
+
+fn publish_list(testbed: &Testbed) {
+    run_openssl_authority(testbed, "other", "-gencrl -crldays 1 -out ca.crl");
+    replace_file(
+        testbed,
+        "pki/ca.crl",
+        &read_files(testbed, &["other/ca.crl"]),
+    );
+}
+
+#[test]
+fn a_later_hold_does_not_make_a_revocation_liftable() {
+    let mut testbed = create_openssl_testbed();
+    for reason in [Some("keyCompromise"), Some("certificateHold"), None] {
+        replace_file(&testbed, "other/index", "");
+        if let Some(reason) = reason {
+            run_openssl_authority(
+                &testbed,
+                "other",
+                &format!("-revoke own.pem -crl_reason {reason}"),
+            );
+        }
+        publish_list(&testbed);
+        testbed.gateways[0].start().unwrap();
+        let list = read_files(&testbed, &["other/ca.crl"]);
+        let path = testbed.gateways[0]
+            .state_directory()
+            .join("applied-revocations.crl");
+        wait_until("the saved list", || {
+            std::fs::read_to_string(&path).is_ok_and(|text| text.contains(&list))
+        });
+        assert_vehicle_revoked(&mut testbed);
+        testbed.gateways[0].kill();
+    }
+}
+
+/// The first list has a hold and the entries of `index`, an OpenSSL database. The second has none.
+fn check_lifted_hold(index: &str, has_numbers: bool) {
+    let mut testbed = create_openssl_testbed();
     replace_file(&testbed, "other/index", index);
     if !has_numbers {
         let config = read_files(&testbed, &["other/openssl.cnf"]).replace("crlnumber=number\n", "");
         replace_file(&testbed, "other/openssl.cnf", &config);
     }
-    let publish_list = |testbed: &Testbed| {
-        run_openssl_authority(testbed, "other", "-gencrl -crldays 1 -out ca.crl");
-        replace_file(
-            testbed,
-            "pki/ca.crl",
-            &read_files(testbed, &["other/ca.crl"]),
-        );
-    };
     run_openssl_authority(
         &testbed,
         "other",
