@@ -1,18 +1,22 @@
 //! Keeps a draining gateway in use while no other one accepts a connection.
 //!
-//! Invariant: a new stream waits for a restart only after the gateway has said that it is stopping.
+//! Invariant: a new feed waits for a restart only after the gateway has said that it is stopping.
+//! A complete message for a direct service always waits, because the drain's end could cut it unnoticed.
 
 use std::convert::Infallible;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use anyhow::Result;
 use tokio::sync::{Notify, watch};
-use trenza::Connection;
+use trenza::{Class, Connection};
 
-use super::{Dialer, Lease};
+use super::{ACQUIRE_TIMEOUT, Dialer, Lease};
 
 /// Covers a satellite handshake with another gateway, since the drain's end resets a direct stream.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A `realtime` client that is still open after this long is a feed, which sees a reset.
+const FEED_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct DrainState {
@@ -29,6 +33,22 @@ impl Dialer {
         connection.close_reason().is_none()
             && (!connection.is_draining()
                 || *self.drain.offered_id.lock().unwrap() == Some(connection.id()))
+    }
+
+    /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway.
+    pub async fn acquire_direct(&self, has_complete_message: impl Fn() -> bool) -> Result<Lease> {
+        let is_lasting = |each: &Connection| self.is_usable(each) && !each.is_draining();
+        let acquire_for_feed = async {
+            tokio::time::sleep(FEED_DELAY).await;
+            let lease = self.wait_for_lease(|each| self.is_usable(each)).await;
+            (!has_complete_message()).then_some(lease)
+        };
+        tokio::select! {
+            biased;
+            lease = self.wait_for_lease(is_lasting) => Ok(lease.pin()),
+            Some(lease) = acquire_for_feed, if self.class == Class::Realtime => Ok(lease.pin()),
+            () = tokio::time::sleep(ACQUIRE_TIMEOUT) => Err(self.describe_timeout()),
+        }
     }
 
     /// Records whether the gateway of the connection `id` takes new streams, even if it drains.

@@ -51,7 +51,8 @@ impl Forward {
             service: self.config.service.clone(),
             class: self.config.class,
         };
-        let lease = Box::pin(self.wait_for_route(socket, || self.dialer.acquire())).await?;
+        let acquire_lease = || self.dialer.acquire_direct(|| socket.has_complete_message());
+        let lease = Box::pin(self.wait_for_route(socket, acquire_lease)).await?;
         let mut stream = Box::pin(Stream::open(&lease.connection, &request)).await?;
         feed_flow.record_stream(Some(&lease.connection));
         let _token = self.plain_streams.token();

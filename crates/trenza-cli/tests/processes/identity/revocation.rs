@@ -65,7 +65,7 @@ fn a_later_list_lifts_a_hold_although_it_omits_another_entry() {
 
 /// The vehicle's certificate is `other/own.pem`, of the OpenSSL authority in `other`.
 fn create_openssl_testbed() -> Testbed {
-    let mut testbed = create_clean_testbed(1, 1, 200);
+    let testbed = create_clean_testbed(1, 1, 200);
     create_openssl_authority(&testbed, "other", "-subj /CN=Other");
     let options =
         "-CA ca.pem -CAkey ca.key -subj /CN=ambulance-001 -addext extendedKeyUsage=clientAuth";
