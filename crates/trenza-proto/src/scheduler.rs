@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 pub(crate) use assignment::{Scheduler, SendOpportunity};
 pub(crate) use backup::AGE_MARGIN;
-use backup::{BackupDemand, BackupEstimate};
+use backup::{BackupDemand, BackupEstimate, promote_fastest_backup};
 pub(crate) use mirror::{Mirror, refresh_backup_mappings};
 pub(crate) use redundancy::Redundancy;
 
@@ -137,6 +137,7 @@ impl Ranking {
         if has_undersized && class != Class::Realtime && choices.iter().any(is_full_size) {
             choices.retain(|choice| is_full_size(choice));
         }
+        promote_fastest_backup(&mut choices, links);
         let regular = choices
             .iter()
             .copied()

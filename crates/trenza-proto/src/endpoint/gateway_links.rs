@@ -235,7 +235,8 @@ fn compute_substitution_end(now: Instant, link: &Link, backup: &Link) -> Instant
     let backup_rtt = backup.rtt.min();
     // The minimum takes up to 20 s to follow a longer route.
     let is_slower = link.get_current_rtt() > backup_rtt + STANDBY_RTT_MARGIN;
-    if link.policy().backup || !link.is_working() || is_slower {
+    let is_preferred = !link.policy().backup || link.rtt.min() < backup_rtt;
+    if !is_preferred || !link.is_working() || is_slower {
         return Instant::ZERO;
     }
     // The longer bound of a much slower backup leaves time to confirm a failure. Most silences are

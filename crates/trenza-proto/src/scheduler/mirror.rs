@@ -65,7 +65,8 @@ impl Mirror {
                 .0
                 .as_ref()
                 .is_some_and(|state| state.demand.is_active(now))
-                || best.is_some_and(|best| best.is_backup),
+                || (best.and_then(|best| paths.get(best.path_index)))
+                    .is_some_and(|path| path.policy().backup),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod idle_cost;
 mod restricted_links;
+mod several_backups;
 mod weak_links;
 
 use std::time::Duration;
