@@ -289,7 +289,7 @@ impl<P> Stream<P> {
             return;
         };
         // Datagrams wait here until a link works, where the late ones can still be dropped.
-        if self.backlog.as_ref().is_some_and(Backlog::is_suspended) && pipes.is_stalled(route) {
+        if self.backlog.as_deref().is_some_and(Backlog::is_suspended) && pipes.is_stalled(route) {
             return router.postpone_route(now, route);
         }
         let Some(pipe) = pipes.open(route) else {

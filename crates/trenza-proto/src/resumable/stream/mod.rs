@@ -42,11 +42,11 @@ pub struct Stream<P> {
     /// The highest limit that the peer has reported.
     send_limit: u64,
     receive: ReceiveBuffer,
-    /// Only for datagrams.
-    backlog: Option<Backlog>,
+    /// Only for datagrams. This and `router` are boxed, so that a server's idle streams stay small.
+    backlog: Option<Box<Backlog>>,
     attachments: Vec<Attachment<P>>,
     /// Only at the client.
-    router: Option<Router>,
+    router: Option<Box<Router>>,
     hedger: Hedger,
     suspicion_limit: SuspicionLimit,
     /// Whether the client is on a metered link.
@@ -110,7 +110,7 @@ impl<P> Stream<P> {
         stream.send.repeats_fin = kind == StreamKind::Distributed;
         stream.receive.has_many_senders = kind == StreamKind::Distributed;
         stream.confirmation_time = now;
-        stream.router = Some(Router::new(now, prefix, hedging != Hedging::Off));
+        stream.router = Some(Box::new(Router::new(now, prefix, hedging != Hedging::Off)));
         stream
     }
 
@@ -147,7 +147,7 @@ impl<P> Stream<P> {
             receive: ReceiveBuffer::new(now, Arc::clone(&budget), kind),
             budget,
             backlog: match kind {
-                StreamKind::Datagrams(expiry) => Some(Backlog::new(now, expiry)),
+                StreamKind::Datagrams(expiry) => Some(Box::new(Backlog::new(now, expiry))),
                 _ => None,
             },
             attachments: Vec::new(),
