@@ -108,9 +108,9 @@ impl Connection {
         if context.side == Side::Server
             && let Some(path) = self.paths.get(index)
             && let Some(link) = path.get_link_mut(&mut context.links)
-            && link.health.needs_sample(context.now)
+            && let received_bytes = link.received_bytes()
+            && link.health.start_due_sample(context.now, received_bytes)
         {
-            link.health.on_probe_sent(context.now);
             self.write_ack_request(packet);
             link.congestion.on_app_limited();
         }

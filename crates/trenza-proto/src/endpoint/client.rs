@@ -16,7 +16,7 @@ use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::Connection;
 use crate::context::EndpointEvent;
 use crate::control::Control;
-use crate::link::{Peer, PeerId};
+use crate::link::{ActivityMeter, Peer, PeerId};
 use crate::rate_limit::RateLimit;
 use crate::wire::write_reserved_version;
 use crate::{ClassSet, ConnectionError, ConnectionHandle, Families, Instant, InterfaceId};
@@ -70,6 +70,7 @@ pub(super) struct Client {
     pub(super) gateways: Vec<Gateway>,
     pub(super) dials: Dials,
     pub(super) standby: Standby,
+    pub(super) activity: ActivityMeter,
     pub(super) search: Search,
     pub(super) echo_prober: Option<EchoProber>,
     pub(super) rebalancing: Rebalancing,
@@ -89,6 +90,7 @@ impl Client {
             gateways: Vec::new(),
             dials: Dials::default(),
             standby: Standby::default(),
+            activity: ActivityMeter::default(),
             search: Search::default(),
             echo_prober: None,
             rebalancing: Rebalancing::default(),

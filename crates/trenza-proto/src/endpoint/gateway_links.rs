@@ -161,7 +161,9 @@ impl Client {
 
     /// Reassigns the roles that have expired. Returns when it is next needed.
     pub(super) fn advance_probe_roles(&mut self, core: &mut Core) -> Instant {
-        let mut deadline = Instant::NEVER;
+        let primary = self.directory.primary();
+        let mut deadline =
+            (self.activity).update_links(core.context.now, &mut core.context.links, primary);
         for gateway in self.directory.list_ids() {
             if self.gateways[gateway].probe_role_expiry <= core.context.now {
                 self.assign_probe_roles(core, gateway);
@@ -173,7 +175,7 @@ impl Client {
 
     /// Probes the standby's link on each interface on which the primary's has been rebound or has
     /// recovered, so that the standby's gateway learns the new address too. On the fastest link, a rebinding
-    /// waits for the next regular probe, which spreads the validations after a NAT's reboot.
+    /// waits for the next update of the interval, which spreads the validations after a NAT's reboot.
     fn follow_primary_links(&mut self, links: &mut Links, now: Instant) {
         let Some((primary, standby)) = self.directory.primary().zip(self.standby.gateway()) else {
             return;
@@ -192,7 +194,9 @@ impl Client {
             {
                 match links.get(link).map(Link::probe_role) {
                     Some(ProbeRole::StandbyGatewayBackup) => {}
-                    Some(ProbeRole::StandbyGateway) if !has_recovered => {}
+                    Some(ProbeRole::StandbyGateway) if !has_recovered => {
+                        self.activity.record_rebinding();
+                    }
                     _ => links.request_probe(link, now),
                 }
             }

@@ -1,9 +1,13 @@
 //! Whether a link delivers, and which of its packets an outage has affected.
 
+mod activity;
 mod probes;
 
 use std::time::Duration;
 
+use activity::Activity;
+pub(crate) use activity::ActivityMeter;
+use probes::STALLED_PROBE_INTERVAL;
 pub(crate) use probes::{BACKUP_PROBE_INTERVAL, ProbeRole, RECOVERY_PROBE_INTERVAL};
 
 use crate::Instant;
@@ -48,6 +52,8 @@ pub(crate) struct Health {
     last_progress: Instant,
     received_probe_bytes: u64,
     last_probe: Instant,
+    /// When the spacing of probes has allowed the first one of a suspect link, at the latest.
+    retry_time: Instant,
     last_received: Instant,
     /// Packets received since the last probe or round trip.
     received_count: u32,
@@ -60,6 +66,10 @@ pub(crate) struct Health {
     last_peer_data: Instant,
     /// Client: a limit below the usual interval between the probes of an idle link.
     max_idle_interval: Duration,
+    /// Client: the traffic with the primary gateway.
+    activity: Activity,
+    /// Server: the total of received bytes before which it takes no further RTT sample.
+    next_sample_bytes: u64,
     failure_count: u64,
 }
 
@@ -76,6 +86,7 @@ impl Health {
             last_progress: Instant::ZERO,
             received_probe_bytes: 0,
             last_probe: now,
+            retry_time: Instant::ZERO,
             last_received: Instant::ZERO,
             received_count: 0,
             probe_requested: false,
@@ -83,6 +94,8 @@ impl Health {
             verification_end: Instant::ZERO,
             last_peer_data: Instant::ZERO,
             max_idle_interval: Duration::MAX,
+            activity: Activity::default(),
+            next_sample_bytes: 0,
             failure_count: 0,
         }
     }
@@ -210,6 +223,7 @@ impl Health {
     pub(crate) fn on_overdue(&mut self, now: Instant, sent_time: Instant) {
         if self.state == LinkHealth::Healthy && !self.has_delivered_since(sent_time) {
             self.state = LinkHealth::Suspect;
+            self.retry_time = self.last_probe + STALLED_PROBE_INTERVAL;
             self.unhealthy_since = now;
             self.probe_requested = true;
         }
@@ -232,14 +246,14 @@ impl Health {
         self.state = LinkHealth::Failed;
     }
 
-    /// When a suspect link counts as failed: three or more probes are overdue by then. For a healthy
-    /// link, when a watched packet is overdue.
+    /// When a suspect link counts as failed: usually three probes are overdue by then, and never only
+    /// one. For a healthy link, when a watched packet is overdue.
     pub(crate) fn failure_deadline(&self, probe_timeout: Duration) -> Instant {
         match self.state {
             LinkHealth::Suspect => {
-                self.unhealthy_since
-                    + probe_timeout
-                    + probe_timeout.min(2 * RECOVERY_PROBE_INTERVAL)
+                let last_probe_time =
+                    self.unhealthy_since + probe_timeout.min(2 * RECOVERY_PROBE_INTERVAL);
+                last_probe_time.max(self.retry_time) + probe_timeout
             }
             LinkHealth::Healthy if !self.has_delivered_since(self.oldest_untimed) => {
                 self.oldest_untimed + probe_timeout + MAX_ACK_DELAY

@@ -29,7 +29,9 @@ use std::time::Duration;
 use challenge_pacer::ChallengePacer;
 use feedback::FeedbackTracker;
 pub use health::LinkHealth;
-pub(crate) use health::{BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole};
+pub(crate) use health::{
+    ActivityMeter, BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole, RECOVERY_PROBE_INTERVAL,
+};
 use members::Members;
 pub(crate) use mtu::{BASE_MTU, MtuSearch};
 use observed_address::ObservedAddress;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::link::RECOVERY_PROBE_INTERVAL;
 use crate::range_set::RangeSet;
 use crate::wire::Writer;
 use crate::{Instant, PathId};
@@ -200,6 +201,14 @@ impl ReceivedPackets {
     pub(crate) fn is_sparse(&self) -> bool {
         !self.has_large_packet
             && self.unacknowledged_count.max(self.previous_count) <= SPARSE_PACKET_COUNT
+    }
+
+    /// Whether the one pending packet has followed its predecessor after a pause. A peer that misses
+    /// acknowledgments probes more often, so it needs no range again.
+    pub(crate) fn follows_idle_period(&self) -> bool {
+        self.unacknowledged_count == 1
+            && self.largest_time - self.last_ack_time > 2 * RECOVERY_PROBE_INTERVAL
+            && (self.ranges.iter().next_back()).is_some_and(|range| range.end - range.start > 1)
     }
 
     /// Writes the ACK frame, or PATH_ACK for `path`, without changing what is pending. A frame that may

@@ -3,6 +3,7 @@
 mod idle_cost;
 mod restricted_links;
 mod several_backups;
+mod spare_links;
 mod weak_links;
 
 use std::time::Duration;

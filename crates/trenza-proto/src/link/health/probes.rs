@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Health, LinkHealth};
+use super::{Activity, Health, LinkHealth};
 use crate::Instant;
 use crate::link::peer::CROWDED_MEMBER_COUNT;
 
@@ -11,16 +11,19 @@ use crate::link::peer::CROWDED_MEMBER_COUNT;
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_millis(600);
 /// Many connections take longer to announce themselves, and share the cost of a probe.
 const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(400);
-const SECONDARY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// For a dormant client with a second healthy link. A message waits for this probe only if both links fail.
+const DORMANT_PROBE_INTERVAL: Duration = Duration::from_millis(680);
+/// The shortest interval for a link on which no flow waits.
+pub(super) const SPARE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Below the 30 s after which NATs may drop a mapping (RFC 9000 section 10.1.2).
-const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
+pub(super) const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
 /// The NAT mapping expires in between, so each of these probes costs a path validation of about 3 kB.
 const STANDBY_GATEWAY_BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(3600);
 /// For a backup on standby that may soon be needed.
 pub(crate) const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between the probes of a link that does not answer.
 pub(crate) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
-const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
+pub(super) const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
 const VERIFICATION_PERIOD: Duration = Duration::from_millis(1200);
 /// After a rebinding. A NAT's reboot makes all its clients send these probes at once, and a stream that
 /// is still stalled starts the full period with its next probe.
@@ -30,6 +33,8 @@ const NEW_LINK_PERIOD: Duration = Duration::from_secs(5);
 /// After this silence a server leaves the probing to the client, whose address has probably changed.
 const SERVER_PROBE_PERIOD: Duration = Duration::from_secs(2);
 const SERVER_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The bytes that a server receives between two samples. An idle client's probes take about 25 s for them.
+const SERVER_SAMPLE_BYTES: u64 = 1600;
 /// This many packets since the last probe mean that the peer has been sending a flow.
 const FLOW_PACKET_COUNT: u32 = 16;
 
@@ -110,16 +115,28 @@ impl Health {
         self.max_idle_interval = interval.unwrap_or(Duration::MAX);
     }
 
+    /// Client: returns whether the time of the next probe may have changed.
+    pub(crate) fn set_activity(&mut self, activity: Activity) -> bool {
+        activity != std::mem::replace(&mut self.activity, activity)
+    }
+
     pub(crate) fn on_probe_sent(&mut self, now: Instant) {
         self.last_probe = now;
         self.received_count = 0;
         self.probe_requested = false;
     }
 
-    /// Whether a server that only acknowledges should elicit an acknowledgment, to measure the link.
-    pub(crate) fn needs_sample(&self, now: Instant) -> bool {
-        self.received_count >= FLOW_PACKET_COUNT / 2
-            && now - self.last_probe.max(self.latest_round_trip) >= SERVER_SAMPLE_INTERVAL
+    /// Returns whether a server that only acknowledges should elicit an acknowledgment now, to measure
+    /// the link. `received_bytes` is the link's total.
+    pub(crate) fn start_due_sample(&mut self, now: Instant, received_bytes: u64) -> bool {
+        let is_due = self.received_count >= FLOW_PACKET_COUNT / 2
+            && received_bytes >= self.next_sample_bytes
+            && now - self.last_probe.max(self.latest_round_trip) >= SERVER_SAMPLE_INTERVAL;
+        if is_due {
+            self.next_sample_bytes = received_bytes + SERVER_SAMPLE_BYTES;
+            self.on_probe_sent(now);
+        }
+        is_due
     }
 
     pub(crate) fn next_probe_time(
@@ -139,10 +156,12 @@ impl Health {
                 _ if last_evidence < self.verification_end => {
                     (probe_timeout / 2).clamp(STALLED_PROBE_INTERVAL, RECOVERY_PROBE_INTERVAL)
                 }
-                Secondary => SECONDARY_PROBE_INTERVAL,
+                Secondary if self.activity.is_dormant => STANDBY_PROBE_INTERVAL,
+                Secondary => SPARE_PROBE_INTERVAL,
                 _ if member_count > CROWDED_MEMBER_COUNT => {
                     SHARED_PROBE_INTERVAL.min(self.max_idle_interval)
                 }
+                _ if self.activity.is_dormant => DORMANT_PROBE_INTERVAL.min(self.max_idle_interval),
                 _ => IDLE_PROBE_INTERVAL.min(self.max_idle_interval),
             };
 
@@ -156,9 +175,8 @@ impl Health {
             (Healthy | Failed | Unproven, Standby | StandbyGatewaySecondary) => {
                 last_evidence + STANDBY_PROBE_INTERVAL
             }
-            (Healthy | Failed | Unproven, StandbyGateway) => {
-                last_evidence + SECONDARY_PROBE_INTERVAL
-            }
+            (Healthy, StandbyGateway) => last_evidence + self.activity.standby_interval,
+            (Failed | Unproven, StandbyGateway) => last_evidence + SPARE_PROBE_INTERVAL,
             (Healthy | Failed | Unproven, StandbyGatewayBackup) => {
                 last_evidence + STANDBY_GATEWAY_BACKUP_PROBE_INTERVAL
             }

@@ -242,7 +242,8 @@ fn write_ack_frame(
         ids.encode_path_id(path.id()),
         std::mem::take(&mut path.ack.is_pinned),
     );
-    path.received.write_ack(now, id, answers_probe, writer)
+    let is_complete = answers_probe && !path.received.follows_idle_period();
+    path.received.write_ack(now, id, is_complete, writer)
 }
 
 /// The RTT of `link` with its present queue, plus the expected cost of losing an acknowledgment, after

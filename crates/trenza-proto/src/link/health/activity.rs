@@ -1,0 +1,139 @@
+//! Scales the probes of a client's spare links with its traffic.
+//!
+//! Invariant: beyond keeping its NAT mapping, a spare link costs a small share of the traffic that it
+//! protects. A failure of the link in use probes the spare ones at once, so their periodic probes only
+//! make it rarer that two faults are discovered together. `journal/idle-standby.md` has the measurements.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use super::probes::{SPARE_PROBE_INTERVAL, STANDBY_PROBE_INTERVAL};
+use super::{LinkHealth, ProbeRole};
+use crate::Instant;
+use crate::link::{LinkId, Links, PeerId};
+
+/// The standby gateway gets one probe for this much traffic with the primary, which adds about 1%.
+const BYTES_PER_STANDBY_PROBE: f64 = 8192.0;
+const MEASUREMENT_PERIOD: Duration = Duration::from_secs(2);
+/// A period with fewer bytes has had at most one full packet beside the probes.
+const ACTIVE_PERIOD_BYTES: u64 = 2000;
+/// Modems fail far more often than gateways, so they keep their probes through a pause of this length.
+const DORMANCY_DELAY: Duration = Duration::from_secs(120);
+
+/// What a link's probe timer knows of the client's traffic.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Activity {
+    /// The probe interval of the fastest link to the standby gateway.
+    pub(super) standby_interval: Duration,
+    /// The client has two healthy regular links, and no period of the last `DORMANCY_DELAY` was active.
+    pub(super) is_dormant: bool,
+}
+
+impl Default for Activity {
+    fn default() -> Self {
+        Self {
+            standby_interval: SPARE_PROBE_INTERVAL,
+            is_dormant: false,
+        }
+    }
+}
+
+/// Measures a client's traffic with its primary gateway.
+#[derive(Default)]
+pub(crate) struct ActivityMeter {
+    activity: Activity,
+    period_start: Instant,
+    /// The bytes that the primary gateway's links had carried at `period_start`.
+    byte_count: u64,
+    last_active_time: Instant,
+    has_rebinding: bool,
+}
+
+impl ActivityMeter {
+    /// Probes the standby gateway in the next period, so that it learns the new address.
+    pub(crate) fn record_rebinding(&mut self) {
+        self.has_rebinding = true;
+    }
+
+    /// Passes the traffic with `primary` to all links. Returns when it is next needed.
+    pub(crate) fn update_links(
+        &mut self,
+        now: Instant,
+        links: &mut Links,
+        primary: Option<PeerId>,
+    ) -> Instant {
+        let Some(primary) = primary.filter(|id| links.list_peer_links(*id).next().is_some()) else {
+            return Instant::NEVER;
+        };
+        if now >= self.period_start + MEASUREMENT_PERIOD {
+            let byte_count = (links.list_peer_links(primary))
+                .map(|link| link.sent_bytes() + link.received_bytes())
+                .sum();
+            let has_spare_link = links.list_peer_links(primary).any(|link| {
+                link.probe_role() == ProbeRole::Secondary
+                    && link.policy() == Default::default()
+                    && link.health.state() == LinkHealth::Healthy
+            });
+            let activity = self.finish_period(now, byte_count, has_spare_link);
+            for id in SmallVec::<[LinkId; 8]>::from_iter(links.iter().map(|(id, _)| id)) {
+                if (links.get_mut(id)).is_some_and(|link| link.health.set_activity(activity)) {
+                    links.mark_ready(id);
+                }
+            }
+        }
+        self.period_start + MEASUREMENT_PERIOD
+    }
+
+    fn finish_period(&mut self, now: Instant, byte_count: u64, has_spare_link: bool) -> Activity {
+        self.period_start = now;
+        let previous_count = std::mem::replace(&mut self.byte_count, byte_count);
+        // The count falls when a link or the primary is replaced. The unknown traffic then counts as high.
+        let period_bytes = byte_count.checked_sub(previous_count).unwrap_or(u64::MAX);
+        if period_bytes >= ACTIVE_PERIOD_BYTES {
+            self.last_active_time = now;
+        }
+        let interval =
+            MEASUREMENT_PERIOD.mul_f64(BYTES_PER_STANDBY_PROBE / period_bytes.max(1) as f64);
+        // The interval grows slowly, so that a feed that comes in bursts keeps a short one.
+        let max_interval = STANDBY_PROBE_INTERVAL.min(self.activity.standby_interval * 9 / 8);
+        self.activity = Activity {
+            standby_interval: interval.clamp(SPARE_PROBE_INTERVAL, max_interval),
+            is_dormant: has_spare_link && now - self.last_active_time >= DORMANCY_DELAY,
+        };
+        match std::mem::take(&mut self.has_rebinding) {
+            true => Activity::default(),
+            false => self.activity,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The activity after each of the periods, which carry `period_bytes`.
+    fn measure_periods(period_bytes: impl IntoIterator<Item = u64>) -> Vec<Activity> {
+        let (mut meter, mut now, mut byte_count) = (ActivityMeter::default(), Instant::ZERO, 0);
+        Vec::from_iter(period_bytes.into_iter().map(|bytes| {
+            (now, byte_count) = (now + MEASUREMENT_PERIOD, byte_count + bytes);
+            meter.finish_period(now, byte_count, true)
+        }))
+    }
+
+    #[test]
+    fn standby_interval_is_inversely_proportional_to_the_traffic_within_limits() {
+        for (bytes, expected_s) in [(0, 25), (300, 25), (2048, 8), (4096, 4), (1 << 30, 2)] {
+            let activity = measure_periods([bytes; 100])[99];
+            assert_eq!(activity.standby_interval, Duration::from_secs(expected_s));
+            assert_eq!(activity.is_dormant, bytes < ACTIVE_PERIOD_BYTES);
+        }
+    }
+
+    #[test]
+    fn one_period_of_a_feed_ends_dormancy_and_one_packet_does_not() {
+        let activities = measure_periods([300; 100].into_iter().chain([1700, 20_000]));
+        assert!(activities[100].is_dormant);
+        assert_eq!(activities[101], Activity::default());
+    }
+}

@@ -1,0 +1,137 @@
+//! What the second modem and the standby gateway cost, and how soon their failure is noticed.
+
+use std::time::Duration;
+
+use trenza_emulator::RebindMode;
+use trenza_proto::{Class, InterfaceId, LinkHealth};
+
+use crate::feed::{Feed, get_recovery_bound, run_feeds};
+use crate::network::{Network, Pair, Setup, build_link, milliseconds};
+
+const IP_UDP_HEADER_LENGTH: u64 = 28;
+const HOURS_PER_MONTH: u64 = 30 * 24;
+
+/// Two modems, a satellite link, three gateways, and a connection of each class.
+fn start_vehicle(loss_percent: f64) -> (Network, Pair) {
+    let links = [(10_000, 40), (8000, 70), (256, 650)];
+    let mut setup = Setup::new(
+        links.map(|(rate, rtt)| build_link(rate, rtt, loss_percent)),
+        3,
+        1,
+    );
+    setup.client.interfaces[2].backup = true;
+    let mut network = setup.start();
+    let [pair, ..] = Class::ALL.map(|class| network.connect(class));
+    network.connect_standby();
+    network.run_for(Duration::from_secs(180));
+    (network, pair)
+}
+
+/// The bytes of all links with their IP and UDP headers, and the satellite link's without them.
+fn count_bytes(network: &Network) -> [u64; 2] {
+    let stats = network.client.stats();
+    let header_bytes = IP_UDP_HEADER_LENGTH * (stats.sent_datagrams + stats.received_datagrams);
+    let satellite = network.client.link_stats().filter(|link| link.backup);
+    [
+        stats.sent_bytes + stats.received_bytes + header_bytes,
+        satellite
+            .map(|link| link.sent_bytes + link.received_bytes)
+            .sum(),
+    ]
+}
+
+fn check_monthly_budgets(loss_percent: f64) {
+    let (mut network, _) = start_vehicle(loss_percent);
+    let start = count_bytes(&network);
+    network.run_for(Duration::from_secs(3600));
+    let end = count_bytes(&network);
+    let [total_mb, payload_mb] =
+        [0, 1].map(|index| (end[index] - start[index]) * HOURS_PER_MONTH / 1_000_000);
+    // Headers add 50 to 70% to the satellite link's payload. The agent's reports need 15 MB.
+    let (modem_mb, satellite_mb) = (total_mb - payload_mb * 15 / 10 + 15, payload_mb * 17 / 10);
+    assert!(
+        modem_mb < 700 && satellite_mb < 30,
+        "over the monthly budget at {loss_percent}% loss: modems {modem_mb} MB, satellite {satellite_mb} MB"
+    );
+}
+
+#[test]
+fn idle_vehicle_stays_within_its_monthly_budgets() {
+    check_monthly_budgets(0.0);
+    check_monthly_budgets(1.0);
+}
+
+#[test]
+#[should_panic(expected = "over the monthly budget")]
+fn known_issue_idle_vehicle_with_only_lossy_links_stays_within_its_monthly_budgets() {
+    check_monthly_budgets(3.0);
+}
+
+#[test]
+fn failure_of_a_spare_modem_is_noticed_sooner_with_a_feed() {
+    for (has_feed, timeout_ms) in [(true, 3000), (false, 26_000)] {
+        let (mut network, pair) = start_vehicle(0.0);
+        let mut feeds =
+            Vec::from_iter(has_feed.then(|| Feed::start_monitor(&mut network, pair, false)));
+        run_feeds(&mut network, &mut feeds, milliseconds(4000));
+        network.set_black_hole(1, true);
+        run_feeds(&mut network, &mut feeds, milliseconds(timeout_ms));
+        let has_failed = (network.client.link_stats()).any(|link| {
+            link.route.interface == InterfaceId(1) && link.health == LinkHealth::Failed
+        });
+        assert!(has_failed, "has_feed {has_feed}");
+    }
+}
+
+#[test]
+fn spare_modem_with_an_unnoticed_rebinding_takes_over_within_the_bound() {
+    for phase in 0..12 {
+        let (mut network, pair) = start_vehicle(0.0);
+        network.links[1].rebind(network.now, RebindMode::AddressAndPort);
+        network.run_for(milliseconds(3000 + 50 * phase));
+        network.set_black_hole(0, true);
+        let duration = Duration::from_secs(5);
+        let mut feeds = [Feed::start(&mut network, pair, false, 200, 2 * duration)];
+        let age = run_feeds(&mut network, &mut feeds, duration);
+        assert!(age < get_recovery_bound(70), "phase {phase}: {age:?}");
+    }
+}
+
+#[test]
+fn dormant_vehicle_replaces_a_dead_standby() {
+    let (mut network, _) = start_vehicle(0.0);
+    network.nodes[1].workers.clear();
+    let start = network.now;
+    assert_eq!(network.connect_standby().server.node, 2);
+    assert!(network.now - start < Duration::from_secs(29));
+}
+
+#[test]
+fn dormant_vehicle_leaves_a_dead_primary_despite_an_unnoticed_crash_of_the_standby() {
+    let (mut network, pair) = start_vehicle(0.0);
+    network.nodes[1].workers.clear();
+    network.run_for(Duration::from_secs(3));
+    network.nodes[0].workers.clear();
+    assert!(network.run_until(Duration::from_secs(5), |network| {
+        network.borrow_client(pair.client).close_reason().is_some()
+    }));
+    assert_eq!(network.connect(Class::Realtime).server.node, 2);
+}
+
+#[test]
+fn one_lost_probe_does_not_fail_a_link_with_a_short_rtt() {
+    for rtt in [10, 30, 40] {
+        let mut network = Setup::new([build_link(10_000, rtt, 0.0)], 1, 1).start();
+        network.connect(Class::Realtime);
+        network.run_for(Duration::from_secs(20));
+        let sent_count = network.client.stats().sent_datagrams;
+        network.set_black_hole(0, true);
+        assert!(network.run_until(milliseconds(1000), |network| {
+            (network.client.link_stats()).all(|link| link.health == LinkHealth::Suspect)
+        }));
+        network.set_black_hole(0, false);
+        network.run_for(milliseconds(1200));
+        let count = network.client.stats().sent_datagrams - sent_count;
+        assert!(count <= 4, "RTT {rtt} ms: {count} datagrams");
+    }
+}
