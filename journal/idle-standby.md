@@ -50,6 +50,15 @@ A feed of over 4 kB/s keeps the earlier intervals.
 
 ## Left
 
+These changes alone do not end the collapse. One full-size `nat_reboot --tun` of each build on 32 vCPUs, before the gateways measured their queues:
+
+| Build | Packets a second received | Cores: gateways; generator | Memory, MiB | Result |
+| --- | --- | --- | --- | --- |
+| 6558d14 | 301,000 | 4.9; 8.3 | 823 | Every check passes |
+| With these changes | 421,000 | 9.0; 16.4 | 2,862 | Invalid: 70,124 stalls, 39 closes and 5.1 million drops at the gateways' sockets |
+
+Packets are not the whole cost. At scale 0.05 on real sockets, c840116's gateways took 1.5 times the user time of 6558d14 for 1.17 times the packets, in one pair of runs. That was not profiled.
+
 With 3% loss on every link, an idle vehicle still uses about 725 MB and 31 MB.
 
 ## Several backups
