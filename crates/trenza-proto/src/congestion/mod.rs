@@ -296,6 +296,15 @@ impl Congestion {
             .discard_unused_window(self.flight.bytes as f32);
     }
 
+    /// Records that the sender waits until `wake_time`, which is `Instant::NEVER` without a timer.
+    /// Unless the link `has_feed`, its queue then covers the delay with which the sender wakes up.
+    pub fn on_waiting(&mut self, wake_time: Instant, has_feed: bool) {
+        if let AnyController::Model(model) = &mut self.controller {
+            model.on_waiting(wake_time, has_feed);
+            self.pacer.timer_allowance = model.timer_allowance();
+        }
+    }
+
     /// Records that the link could send and has no data.
     pub fn on_app_limited(&mut self) {
         self.pacer.set_idle();

@@ -30,6 +30,8 @@ pub(super) struct Pacer {
     balance: f32,
     update_time: Instant,
     is_idle: bool,
+    /// The seconds of credit beyond `TIMER_TOLERANCE`, for a sender whose timers have been later.
+    pub timer_allowance: f32,
 }
 
 impl Pacer {
@@ -39,6 +41,7 @@ impl Pacer {
             balance,
             update_time: now,
             is_idle: true,
+            timer_allowance: 0.0,
         }
     }
 
@@ -69,7 +72,11 @@ impl Pacer {
     }
 
     pub fn compute_balance(&self, now: Instant) -> f32 {
-        let tolerance = if self.is_idle { 0.0 } else { TIMER_TOLERANCE };
+        let tolerance = if self.is_idle {
+            0.0
+        } else {
+            TIMER_TOLERANCE + self.timer_allowance
+        };
         let limit = self.rate * (BATCH_DURATION + tolerance);
         let refilled = self.balance + count_seconds(self.update_time, now) * self.rate;
         refilled.min(limit).max(self.balance)

@@ -188,6 +188,7 @@ impl Core {
                 link.congestion.on_app_limited();
             }
             let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
+            (link.congestion).on_waiting(send_time, link.queue.carries_realtime(now));
             let deadline = send_time
                 .min(stall_probe_time)
                 .min(probe_time)

@@ -279,6 +279,16 @@ fn reaches_the_rate_of_loopback_with_late_timers() {
 }
 
 #[test]
+fn fills_the_link_despite_late_timers_unless_that_would_delay_a_feed() {
+    check_group("busy host", |outcome| {
+        outcome.utilization > 0.95 && outcome.get_delay_quantile(0.95) < 30.0
+    });
+    check_group("late timers", |outcome| {
+        outcome.get_delay_quantile(0.5) < 5.0
+    });
+}
+
+#[test]
 fn other_controllers_fill_a_lossless_link() {
     for algorithm in [MaxFilter, Cubic] {
         let outcome = run_case(&Case::new(10_000, 30).with_queue(200), algorithm, 0);

@@ -93,6 +93,8 @@ pub enum BaselineChange {
 pub struct Baseline {
     delay: Delay,
     noise: f32,
+    /// The seconds that the sender's late timers add to the target queue, as `noise` does for the link.
+    pub timer_allowance: f32,
     minimum: WindowedMinimum,
     recent_minimum: WindowedMinimum,
     sample_count: u8,

@@ -14,6 +14,7 @@ mod loss;
 mod queue;
 mod return_load;
 mod target;
+mod timer_delay;
 mod window;
 
 use tracing::trace;
@@ -31,6 +32,7 @@ use loss::LossLimit;
 use queue::QueueModel;
 use return_load::ReturnLoad;
 use target::Target;
+use timer_delay::TimerDelay;
 use window::Window;
 
 /// Bounds the rate at which the queue is filled up to its target.
@@ -89,6 +91,7 @@ pub(super) struct Model {
     loss: LossLimit,
     competition: Competition,
     return_load: ReturnLoad,
+    timer_delay: TimerDelay,
     sent_bytes: u64,
     /// The part of `sent_bytes` up to the newest acknowledged packet of any connection.
     departed_bytes: u64,
@@ -117,6 +120,7 @@ impl Model {
             loss: LossLimit::new(now),
             competition: Competition::new(may_compete),
             return_load: ReturnLoad::default(),
+            timer_delay: TimerDelay::default(),
             sent_bytes: 0,
             departed_bytes: 0,
             urgent_credit: 0.0,
@@ -150,9 +154,23 @@ impl Model {
 
     /// Adds another link's packet to the simulated queue. The rate then is that of both links together.
     pub fn on_sibling_sent(&mut self, now: Instant, size: u16) {
+        // The other link may carry a feed.
+        self.on_waiting(Instant::NEVER, true);
         self.on_sent(now, size, false);
         self.capacity.on_acknowledged(size.into());
         self.on_app_limited();
+    }
+
+    /// See [`Congestion::on_waiting`](super::Congestion::on_waiting).
+    pub fn on_waiting(&mut self, wake_time: Instant, has_feed: bool) {
+        match has_feed {
+            true => self.timer_delay = TimerDelay::default(),
+            false => self.timer_delay.set_wake_time(wake_time),
+        }
+    }
+
+    pub fn timer_allowance(&self) -> f32 {
+        self.baseline.timer_allowance
     }
 
     /// The seconds by which classes above bulk may exceed the target queue.
@@ -435,6 +453,7 @@ impl Controller for Model {
     }
 
     fn on_sent(&mut self, now: Instant, size: u16, _is_flight_empty: bool) -> ControllerState {
+        self.baseline.timer_allowance = self.timer_delay.on_sent(now);
         let queue = self.predict_queue(now);
         // Idle time gives no credit. A drain holds the queue below zero, so it needs a lower limit.
         let floor = self

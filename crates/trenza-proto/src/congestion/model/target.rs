@@ -34,7 +34,7 @@ const MAX_EXCESS_ROUNDS: u8 = 3;
 const LONG_QUEUE_FACTOR: f32 = 2.0;
 
 pub fn compute_base_target(baseline: &Baseline) -> f32 {
-    MIN_QUEUE + baseline.noise().min(MAX_NOISE_QUEUE)
+    MIN_QUEUE + baseline.noise().min(MAX_NOISE_QUEUE) + baseline.timer_allowance
 }
 
 /// The seconds of queue that the sender does not build while its estimate of `rate` is right.

@@ -26,6 +26,7 @@ impl Case {
             duration: millis(62_000 + 20 * rtt_ms),
             timer_delay: millis(1),
             has_timestamps: true,
+            reports_feed: true,
         }
         .with_queue(2000)
     }
@@ -272,6 +273,9 @@ pub fn list_cases() -> Vec<(&'static str, Case)> {
         ("resume port 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(Some(true))),
         ("resume address 40ms 1% j8", Case::new(20_000, 40).with_noise(1, 8).with_outage(Some(false))),
         ("moved to 2M 40ms", Case::new(20_000, 40).with_outage(Some(false)).with_step(2000, 40).with_period(10_000..13_000)),
+        ("busy host 20M 30ms", Case { timer_delay: millis(20), reports_feed: false, ..Case::new(20_000, 30) }),
+        ("busy host 5M 60ms 3%", Case { timer_delay: millis(20), reports_feed: false, ..Case::new(5000, 60).with_noise(3, 0) }),
+        ("late timers beside a feed 20M 30ms", Case { timer_delay: millis(20), ..Case::new(20_000, 30) }),
         ("loopback 20G", Case { link: LinkConfig::new(20_000_000_000, 20_000_000_000, Duration::from_micros(50)), timer_delay: millis(2), ..cell() }.with_queue(4).with_period(200..500)),
     ]
 }

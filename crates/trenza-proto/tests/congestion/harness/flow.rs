@@ -40,6 +40,7 @@ pub struct Flow {
     index: usize,
     pub congestion: Congestion,
     pub has_timestamps: bool,
+    pub reports_feed: bool,
     source: Source,
     rtt: RttEstimator,
     in_flight: VecDeque<(usize, SentInfo)>,
@@ -58,6 +59,7 @@ impl Flow {
             index,
             congestion: Congestion::new(algorithm, Instant::ZERO),
             has_timestamps: true,
+            reports_feed: true,
             source: Source::new(traffic),
             rtt: RttEstimator::new(Duration::from_millis(333)),
             in_flight: VecDeque::new(),
@@ -84,6 +86,7 @@ impl Flow {
         let send_time = self.congestion.next_send_time(now, self.source.get_class());
         let wake_time = self.compute_probe_time().min(self.source.next_time());
         if send_time > now {
+            self.congestion.on_waiting(send_time, self.reports_feed);
             return Err(wake_time.min(send_time));
         }
         let Some((size, feed_time)) = self.source.take_packet() else {

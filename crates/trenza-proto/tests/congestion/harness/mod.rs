@@ -42,6 +42,8 @@ pub struct Case {
     pub timer_delay: Duration,
     /// Whether the first flow's ACKs carry the receive time, as between two Trenza endpoints.
     pub has_timestamps: bool,
+    /// Whether the first flow's controller is told that its link carries the feed.
+    pub reports_feed: bool,
 }
 
 /// What the first flow achieved after the warm-up.
@@ -83,6 +85,7 @@ struct Simulation<'a> {
 pub fn run_case(case: &Case, algorithm: CongestionAlgorithm, seed: u64) -> Outcome {
     let mut flows = vec![Flow::new(0, algorithm, case.traffic.clone())];
     flows[0].has_timestamps = case.has_timestamps;
+    flows[0].reports_feed = case.reports_feed;
     for (other, traffic) in case.competitors.clone() {
         flows.push(Flow::new(flows.len(), other.unwrap_or(algorithm), traffic));
     }
