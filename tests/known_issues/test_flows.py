@@ -6,7 +6,7 @@ from entries import create_lab_run, create_regression, run_entry
 # fmt: off
 ENTRIES = [
     create_regression("stalls.check_feed_beside_open_transfers"),
-    create_lab_run("weakening_link", "explore 20089054 20005102 20069338", "stalls when a link's rate or RTT changes"),
+    create_lab_run("weakening_link", "explore 20089054 20005102 20069338 901006037 901008551", "stalls when a link's rate or RTT changes"),
     create_lab_run("crash_or_partition", "explore 20084182 20031185", "stalls after a crash or a partition"),
     create_lab_run("outages_and_rebindings", "explore 20089500 20030322", "stalls after outages and rebindings"),
     create_lab_run("other_random_schedules", "explore 752002222 752000569 752003051 752003077 790004588 790005946 790008428", "stalls in schedules that are not classified"),
