@@ -29,7 +29,7 @@ Failed runs of the corpus; differences below about 10 are noise.
 | The window restarts on a shorter route | 136 | 131 |
 | **All three** | **91** | **130** |
 
-The dials' change matters in few schedules: without it, 16 and 18 of 24 runs of two schedules fail, and none with it.
+The dials' change matters in few schedules: without it, 16 and 18 of 24 runs of two schedules fail, and none with it. Over 60 seeds of a later build, the first still fails in 4.
 
 These gained nothing beyond the noise, and were not kept:
 
@@ -42,7 +42,7 @@ These gained nothing beyond the noise, and were not kept:
 
 ## Fresh seeds
 
-The corpus overstates the gain, since it guided the changes. With all of them, **93 of the 100,000 schedules from seed 901,000,000 fail**. PAIRED
+The corpus overstates the gain, since it guided the changes. With all of them, **93 of the 100,000 schedules from seed 901,000,000 fail**. Of the first 85,000, 82 fail against 90 with c840116.
 
 | Faults in the reduced schedule | 75 flows | Few flows |
 | --- | --- | --- |
