@@ -22,6 +22,18 @@ in the first run of `a_gateway_that_was_stopped_during_a_move_refuses_the_origin
 **Limits.** A gateway that missed a move and reaches no peer has the same inputs as one whose peers are merely down; refusing would stop uploads at every node failure.
 A restore over the store in use destroys files by itself. Both are in docs/stores.md.
 
+## What an independent check, by a model, found
+
+| Fault | Fix | Rejected |
+| --- | --- | --- |
+| `adopt` on a stopped node only read from its peers. A running one gave 66 receipts from the original in 15 s | The command also sends them the new ID: 0 receipts | Naming the peers, which leaves the receipts |
+| A node's own store that had begun as a copy of another's was its rival after the upgrade | Migrated stores are rivals only if they share two markers, as copies of a shared store do. `adopt --separate` serves the other cases | No rivals at epoch 0, which would accept the original after a missed move |
+| Without root, `adopt` left a hidden original valid | It marks the mount point in its parent, or fails | A mark in `/var/tmp`, which cleanup jobs delete |
+| A new gateway began a store in a mounted root during a restore, and `tar` replaced a saved file | A root with directories needs `.trenza` or a command | Inferring a restore from modes and times, as before |
+| A stop within 10 s of a receipt wrote no generation | It now does | One for each receipt, which adds four syncs |
+
+A restore that has reached only `.trenza/v1` has the entries of a store of release 6558d14, and a gateway without a record still uses it. That is an expected failure.
+
 ## S3
 
 An assembly was aborted if the sender left between two checks, and its test passed with either result. There is now one check, before each completion request, and any failure of it keeps the assembly.

@@ -185,7 +185,7 @@ async fn serve(
     info!(connection_count, "gateway stopping");
     let endpoint = &gateway.endpoint;
     endpoint.shutdown(0, "the gateway is stopping").await;
-    fleet.save_table().await;
+    tokio::join!(fleet.save_table(), gateway.node.uploads.flush_store());
     Ok(())
 }
 
@@ -303,12 +303,12 @@ impl StatusSource for Gateway {
             metrics_listen: self.config.metrics_listen,
             draining: self.is_draining.load(Relaxed),
             vehicles: self.node.fleet.list_vehicles(&nodes),
+            uploads: self.node.uploads.get_status(&nodes),
             nodes,
             time_ms: fleet::read_clock_ms(),
             stall_count: self.node.fleet.get_stall_count(),
             services: self.node.get_service_status(),
             connectors: self.node.connector_services.get_connector_status(),
-            uploads: self.node.uploads.get_status(),
             realtime: self.endpoint.realtime_status().into(),
             credentials: self.endpoint.credential_status().into(),
             transport: self.endpoint.stats().into(),

@@ -318,6 +318,9 @@ pub struct UploadStatus {
     /// On a gateway, why its store refuses uploads.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store_error: Option<String>,
+    /// Whether a gateway with a directory store has heard none of its peers, and so may have missed a move.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub store_unverified: bool,
 }
 
 #[derive(Debug, Default, Deserialize, Serialize)]

@@ -26,7 +26,7 @@ pub use self::counters::UploadCounters;
 pub use self::receiver::UploadReceiver;
 pub use self::sender::LocalRelay;
 pub use self::spool::{NamePattern, OwnDirectories, Spool, ensure_spool_support, sync_spool};
-pub use self::store::{StoreClaim, StoreClaims, ensure_store_support};
+pub use self::store::{StoreClaim, StoreClaims, StoreId, ensure_store_support};
 pub use self::store_query::start_store_query;
 
 /// A file is saved, and resumed, in parts of this many bytes. Part of the stored format.

@@ -231,7 +231,13 @@ fn format_traffic(traffic: &Traffic) -> [String; 4] {
 }
 
 fn format_uploads(uploads: &UploadStatus) -> String {
-    let error = (uploads.store_error.as_ref()).map_or(String::new(), |error| format!("\n{error}"));
+    let error = match &uploads.store_error {
+        Some(error) => format!("\n{error}"),
+        None if uploads.store_unverified => {
+            "\nupload_store is unverified: no peer has answered".into()
+        }
+        None => String::new(),
+    };
     format!(
         "Uploads: {} active, {} saved ({}), {} failed attempts{error}",
         uploads.active_count,

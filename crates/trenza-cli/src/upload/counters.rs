@@ -36,6 +36,7 @@ impl UploadCounters {
             saved_bytes: self.saved_bytes.load(Relaxed),
             failed_attempt_count: self.failed_attempt_count.load(Relaxed),
             store_error: None,
+            store_unverified: false,
         }
     }
 }

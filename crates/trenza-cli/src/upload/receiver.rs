@@ -20,7 +20,7 @@ use super::transfer::{Progress, Transfer};
 use super::{Cause, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost};
 use crate::config::StoreLocation;
 use crate::protocol::{Stream, write_message};
-use crate::status::UploadStatus;
+use crate::status::{NodeStatus, UploadStatus};
 
 /// While the store completes a file, progress is repeated this often so that the sender keeps waiting.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -58,13 +58,24 @@ impl UploadReceiver {
         }
     }
 
-    pub fn get_status(&self) -> UploadStatus {
+    /// Call it after the last receipt.
+    pub async fn flush_store(&self) {
+        if let Some(Ok(store)) = &self.store {
+            store.flush_generation().await;
+        }
+    }
+
+    /// `nodes` includes this one.
+    pub fn get_status(&self, nodes: &[NodeStatus]) -> UploadStatus {
+        let answered_count = nodes.iter().filter_map(|node| node.data_age_s).count();
+        let has_directory = matches!(&self.store, Some(Ok(store)) if store.is_directory());
         let store_error = self.store.as_ref().and_then(|store| match store {
             Ok(store) => store.get_error(),
             Err(error) => Some(error.clone()),
         });
         UploadStatus {
             store_error,
+            store_unverified: has_directory && nodes.len() > 1 && answered_count == 1,
             ..self.counters.take_snapshot()
         }
     }

@@ -21,7 +21,7 @@ use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
-pub use self::claim::{StoreClaim, StoreClaims};
+pub use self::claim::{StoreClaim, StoreClaims, StoreId};
 pub use self::directory::Adoption;
 use self::directory::DirectoryStore;
 use self::heartbeat::Heartbeat;
@@ -116,6 +116,23 @@ impl Store {
             Backend::Directory(directory) => directory.get_error(),
             Backend::S3(_) => None,
         }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(*self.backend, Backend::Directory(_))
+    }
+
+    /// Makes a snapshot from before the latest receipt invalid, as a process must before it exits.
+    pub async fn flush_generation(&self) {
+        /// A store that blocks delays the exit by this long.
+        const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+        let backend = Arc::clone(&self.backend);
+        let task = self.runtime.spawn(async move {
+            if let Backend::Directory(directory) = &*backend {
+                directory.flush_generation();
+            }
+        });
+        let _ = tokio::time::timeout(FLUSH_TIMEOUT, forward_wakes(task)).await;
     }
 
     /// Whether uploads wait for the store in bursts, which would make their receive windows grow.

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use tracing::info;
 use trenza::{Class, ClientConfig, CredentialSource, Endpoint, LinkConfig, LinkSource, PeerRoles};
 
-use super::{StoreClaim, StoreClaims};
+use super::{StoreClaim, StoreClaims, StoreId};
 use crate::config::{GatewayConfig, StoreLocation};
 use crate::protocol::{read_message, write_message};
 
@@ -38,7 +38,7 @@ pub fn start_store_query(
     }
     let shared_claims = Arc::clone(&claims);
     tokio::spawn(async move {
-        for (address, answer) in query_peers(addresses, &credentials).await {
+        for (address, answer) in query_peers(addresses, &credentials, None).await {
             match answer {
                 Ok(peer_claims) => claims.record_answer(&address, peer_claims),
                 Err(error) => {
@@ -60,18 +60,28 @@ pub fn list_peers(config: &GatewayConfig) -> Vec<String> {
     }
 }
 
+/// Each node that answers has also recorded `adopted_store`.
 pub async fn query_peers(
     addresses: Vec<String>,
     credentials: &CredentialSource,
+    adopted_store: Option<&StoreId>,
 ) -> Vec<(String, Result<Vec<StoreClaim>>)> {
     join_all(addresses.into_iter().map(async |address| {
-        let answer = timeout(QUERY_TIMEOUT, query_peer(&address, credentials)).await;
+        let answer = timeout(
+            QUERY_TIMEOUT,
+            query_peer(&address, credentials, adopted_store),
+        )
+        .await;
         (address, answer.context("no answer").flatten())
     }))
     .await
 }
 
-async fn query_peer(address: &str, credentials: &CredentialSource) -> Result<Vec<StoreClaim>> {
+async fn query_peer(
+    address: &str,
+    credentials: &CredentialSource,
+    adopted_store: Option<&StoreId>,
+) -> Result<Vec<StoreClaim>> {
     let mut config = ClientConfig::new([address], "gateway", credentials.clone());
     config.roles = PeerRoles::Cluster;
     config.links = vec![LinkConfig::new("store query", LinkSource::Any)];
@@ -79,7 +89,8 @@ async fn query_peer(address: &str, credentials: &CredentialSource) -> Result<Vec
     let endpoint = Endpoint::client(config)?;
     let connection = endpoint.connect(Class::Standard).await?;
     let (mut send, mut receive) = connection.open_bi().await?;
-    write_message(&mut send, &serde_json::json!({ "gateways": [] })).await?;
+    let request = serde_json::json!({ "gateways": [], "adopted_store": adopted_store });
+    write_message(&mut send, &request).await?;
     let answer: Answer = read_message(&mut receive, MAX_ANSWER_LENGTH).await?;
     connection.close(0, "the query is complete");
     answer.stores.context("its release has no store IDs")

@@ -26,10 +26,10 @@ use super::clock_offset::ClockOffset;
 use super::{Fleet, read_clock_ms};
 use crate::backoff::Backoff;
 use crate::config::{GatewayConfig, HostPort};
-use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
+use crate::protocol::{read_message, write_message};
 use crate::state_file::StateFile;
 use crate::status::{NodeStatus, VehicleStatus};
-use crate::upload::{StoreClaim, StoreClaims};
+use crate::upload::{StoreClaim, StoreClaims, StoreId};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,6 +39,8 @@ const MAX_DATA_AGE: Duration = Duration::from_secs(3);
 const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Holds the whole table of about 100,000 vehicles.
 const MAX_UPDATE_LENGTH: u32 = 256 << 20;
+/// Holds the largest store ID.
+const MAX_REQUEST_LENGTH: u32 = 1 << 20;
 /// The server name in the handshake. [`PeerRoles::Cluster`] compares certificates instead.
 const SERVER_NAME: &str = "gateway";
 
@@ -46,6 +48,9 @@ const SERVER_NAME: &str = "gateway";
 struct PollRequest {
     /// Its presence marks the message as a poll. It is sent empty, and its content is ignored.
     gateways: Vec<SocketAddr>,
+    /// Only `trenza store` sends it.
+    #[serde(skip_serializing)]
+    adopted_store: Option<StoreId>,
 }
 
 #[derive(Deserialize, Serialize)]
@@ -195,11 +200,17 @@ impl Cluster {
         let (node_id, mut version) = (self.fleet.node_id, None);
         while let Ok(request) = timeout(
             MESSAGE_TIMEOUT,
-            read_message(&mut receive, MAX_MESSAGE_LENGTH),
+            read_message(&mut receive, MAX_REQUEST_LENGTH),
         )
         .await
         {
-            let PollRequest { .. } = request?;
+            if let PollRequest {
+                adopted_store: Some(store),
+                ..
+            } = request?
+            {
+                self.store_claims.record_adoption(store);
+            }
             let vehicles = self
                 .fleet
                 .table

@@ -72,7 +72,13 @@ impl StoreClaim {
         } else if candidate.epoch > epoch || !candidate.is_related_to(&self.store) {
             None
         } else if candidate.epoch == epoch {
-            Some(Conflict::Rival { id, epoch })
+            // At epoch 0, the ancestors are the gateways that have used a directory. A copy of what
+            // only one has used is no move of a shared store, but the start of another node's own.
+            let common_count = candidate
+                .ancestors
+                .intersection(&self.store.ancestors)
+                .count();
+            (epoch > 0 || common_count > 1).then_some(Conflict::Rival { id, epoch })
         } else {
             Some(Conflict::Successor { id, epoch })
         }
@@ -83,7 +89,7 @@ impl StoreClaim {
 #[derive(Default)]
 pub struct StoreClaims {
     own_claims: Mutex<Vec<StoreClaim>>,
-    /// The latest answer from each address. It stays valid while that peer is down.
+    /// The latest claims of each source, by its description. They stay valid while that peer is down.
     peer_claims: Mutex<BTreeMap<String, Vec<StoreClaim>>>,
     first_query_end: SetOnce<()>,
 }
@@ -99,8 +105,20 @@ impl StoreClaims {
 
     pub fn record_answer(&self, address: &str, claims: Vec<StoreClaim>) {
         if !claims.is_empty() {
-            (self.peer_claims.lock().unwrap()).insert(address.to_owned(), claims);
+            (self.peer_claims.lock().unwrap()).insert(format!("the node at {address}"), claims);
         }
+    }
+
+    /// Records what `trenza store` announces from another node, whose gateway may be stopped.
+    pub fn record_adoption(&self, store: StoreId) {
+        let source = format!("the `trenza store` command for {:?}", store.id);
+        let (marker, generation) = Default::default();
+        let claim = StoreClaim {
+            store,
+            marker,
+            generation,
+        };
+        self.peer_claims.lock().unwrap().insert(source, vec![claim]);
     }
 
     pub(super) fn list_peer_claims(&self) -> BTreeMap<String, Vec<StoreClaim>> {

@@ -6,6 +6,7 @@ mod checkpoint;
 pub mod cleanup;
 mod direct_io;
 mod generation;
+mod hidden_store;
 mod id_file;
 mod location;
 mod partial_file;
@@ -91,6 +92,10 @@ impl DirectoryStore {
     /// Creates a new store. [`Self::run_maintenance`] logs a failure if it lasts.
     pub fn prepare_root(&self) {
         let _ = self.root.open();
+    }
+
+    pub fn flush_generation(&self) {
+        self.root.flush_generation();
     }
 
     pub async fn run_maintenance(&self) {

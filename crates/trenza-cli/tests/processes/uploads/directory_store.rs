@@ -110,7 +110,7 @@ fn a_full_disk_fails_send_and_keeps_spooled_files_until_there_is_space() {
 #[test]
 fn an_upload_waits_for_the_space_of_a_file_that_another_node_has_just_saved() {
     let mut testbed = create_clean_testbed(1, 1, 200);
-    let script = "mkdir uploads/ambulance-001 && fallocate -l 7M uploads/ambulance-001/saved";
+    let script = "mkdir uploads/.trenza uploads/ambulance-001 && fallocate -l 7M uploads/ambulance-001/saved";
     let store = start_with_small_store(&mut testbed, 8, script);
     let mut upload = Upload::start(&testbed, 0, "scan.dcm", 3 * MIB).unwrap();
     std::thread::sleep(std::time::Duration::from_secs(2));

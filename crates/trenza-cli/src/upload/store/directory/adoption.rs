@@ -6,21 +6,20 @@
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, fchown, lchown};
 use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use rustix::fs::CWD;
-use rustix::mount::{OpenTreeFlags, open_tree};
 use rustix::process::geteuid;
 
-use super::METADATA_DIRECTORY;
+use super::hidden_store::{lacks_marked_mount, mark_mount_point, retire_hidden_stores};
 use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
 use super::location::ensure_mounted;
-use super::record::{StoreRecord, list_markers, normalize_path};
+use super::record::{MARKER_DIRECTORY, StoreRecord, list_markers, normalize_path};
 use super::root::find_conflict;
 use super::root_directory::RootDirectory;
+use super::{METADATA_DIRECTORY, ignore_not_found};
+use crate::upload::mount_table::MountTable;
 use crate::upload::store::claim::{StoreClaim, StoreId};
 
 pub struct Adoption<'a> {
@@ -41,9 +40,16 @@ impl Adoption<'_> {
         let record = Some(self.read_record()).filter(|record| record.path == path);
         let record = record.unwrap_or_default();
         match read_id_file(&root)? {
-            IdFile::Absent => self.assign_id(&root, &record, BTreeSet::new(), 0),
+            IdFile::Absent => {
+                let store = self.generate_successor(&record, BTreeSet::new(), 0)?;
+                self.assign_id(&root, &record, store)
+            }
             IdFile::Valid(store)
                 if (record.pin.as_ref()).is_none_or(|pin| pin.store.is_related_to(&store))
+                    && !lacks_marked_mount(
+                        &fs_err::canonicalize(self.path)?,
+                        &MountTable::read()?,
+                    )
                     && find_conflict(&root, &store, self.list_claims(&record))?.is_none() =>
             {
                 Ok(store)
@@ -56,9 +62,10 @@ impl Adoption<'_> {
     }
 
     /// Makes the directory the successor of the store that it was copied from, and of the pinned one.
-    pub fn adopt_store(&self) -> Result<StoreId> {
+    /// With `is_separate` it succeeds no store, so other nodes keep theirs.
+    pub fn adopt_store(&self, is_separate: bool) -> Result<StoreId> {
         ensure_mounted(self.path)?;
-        let (root, record) = (RootDirectory::open(self.path)?, self.read_record());
+        let (root, mut record) = (RootDirectory::open(self.path)?, self.read_record());
         ensure!(
             root.join("").read_dir()?.next().is_some() || record.matches_directory(&root)?,
             "it is empty: mount or restore the store; or, to begin a new one, run `trenza store init`"
@@ -68,7 +75,14 @@ impl Adoption<'_> {
             ancestors.extend(store.list_lineage().cloned());
             epoch = store.epoch;
         }
-        self.assign_id(&root, &record, ancestors, epoch)
+        let mut store = self.generate_successor(&record, ancestors, epoch)?;
+        if is_separate {
+            store.ancestors.clear();
+            record.conflict = None;
+            // The markers would relate the stores again at the next adoption.
+            ignore_not_found(std::fs::remove_dir_all(root.join(MARKER_DIRECTORY)))?;
+        }
+        self.assign_id(&root, &record, store)
     }
 
     /// These commands are the remedy for an invalid record, so it counts as absent.
@@ -81,9 +95,8 @@ impl Adoption<'_> {
     }
 
     /// `ancestors` and `epoch` are those of the directory itself.
-    fn assign_id(
+    fn generate_successor(
         &self,
-        root: &RootDirectory,
         record: &StoreRecord,
         mut ancestors: BTreeSet<String>,
         epoch: u64,
@@ -101,6 +114,19 @@ impl Adoption<'_> {
         }
         ensure!(store.epoch < u64::MAX, "epoch {} is invalid", store.epoch);
         store.epoch += 1;
+        Ok(store)
+    }
+
+    fn assign_id(
+        &self,
+        root: &RootDirectory,
+        record: &StoreRecord,
+        store: StoreId,
+    ) -> Result<StoreId> {
+        let (path, canonical_path) = (normalize_path(self.path)?, fs_err::canonicalize(self.path)?);
+        if record.path == path || !store.ancestors.is_empty() {
+            mark_mount_point(&canonical_path, (record.path == path).then_some(record))?;
+        }
         root.create_directories(METADATA_DIRECTORY.as_ref())?;
         root.sync_ancestors()?;
         for path in [root.join("."), root.join(METADATA_DIRECTORY)] {
@@ -112,10 +138,10 @@ impl Adoption<'_> {
         // A gateway that is stopped now must refuse the earlier store at its next start.
         if self.state_directory.try_exists()? {
             let pin = record.build_claim(store.clone());
-            let new_record = record.with_pin(&normalize_path(self.path)?, root, pin);
+            let new_record = record.with_pin(&path, root, pin);
             self.change_owner(&new_record.write(self.state_directory)?)?;
         }
-        retire_hidden_stores(&fs_err::canonicalize(self.path)?, &store);
+        retire_hidden_stores(&canonical_path, &store)?;
         Ok(store)
     }
 
@@ -129,29 +155,5 @@ impl Adoption<'_> {
             file.sync_all()?;
         }
         Ok(())
-    }
-}
-
-/// Retires each predecessor of `store` that a mount hides at `path`. A gateway without state or
-/// peers would use it while the disk is absent. This needs root, and is skipped without it.
-fn retire_hidden_stores(path: &Path, store: &StoreId) {
-    let retire_below = |ancestor: &Path| -> Result<()> {
-        // This is a private bind mount without the mounts below it (open_tree(2)).
-        let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-        let tree = open_tree(CWD, ancestor, flags)?;
-        let tree_path = format!("/proc/thread-self/fd/{}", tree.as_raw_fd());
-        let root = RootDirectory::open(&Path::new(&tree_path).join(path.strip_prefix(ancestor)?))?;
-        let is_predecessor = match read_id_file(&root)? {
-            IdFile::Valid(hidden_store) => store.ancestors.contains(&hidden_store.id),
-            IdFile::Absent => !list_markers(&root)?.is_disjoint(&store.ancestors),
-            IdFile::Invalid | IdFile::Copied(_) => false,
-        };
-        if is_predecessor {
-            write_id_file(&root, store, WriteMode::Retire)?;
-        }
-        Ok(())
-    };
-    for ancestor in path.ancestors().skip(1) {
-        let _ = retire_below(ancestor);
     }
 }

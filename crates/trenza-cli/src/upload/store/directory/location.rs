@@ -6,11 +6,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 
 use super::METADATA_DIRECTORY;
+use super::hidden_store::lacks_marked_mount;
 use super::root_directory::RootDirectory;
 use crate::upload::mount_table::{FSTAB_PATH, MountTable, read_listed_mount_points};
-
-/// Earlier releases have set it on a mount point that hides a former store.
-const MOUNT_POINT_ATTRIBUTE: &str = "user.trenza.mount_point";
 
 /// Fails if `/etc/fstab` lists a file system at `path` or above it that is not mounted.
 pub fn ensure_mounted(path: &Path) -> Result<()> {
@@ -55,18 +53,36 @@ pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirec
         }
         _ => false,
     };
-    let is_marked = existing_path.ancestors().any(|path| {
-        !table.is_mounted(path)
-            && rustix::fs::getxattr(path, MOUNT_POINT_ATTRIBUTE, &mut [0; 1]).is_ok()
-    });
     ensure!(
-        is_store && !is_marked,
+        is_store && !lacks_marked_mount(&existing_path, &table),
         "it or a directory above it may be a mount point whose file system is not mounted: mount \
          the store; or, to begin a new one, run `trenza store init`"
     );
     (existing_directory.create_directories(&missing_path))
         .with_context(|| format!("cannot create {}", path.display()))?;
-    Ok(RootDirectory::open(&existing_directory.join(missing_path))?)
+    let root = RootDirectory::open(&existing_directory.join(missing_path))?;
+    // In this order, because another node that begins the store creates its metadata first.
+    ensure!(
+        !has_vehicle_directory(&root)? || root.join(METADATA_DIRECTORY).is_dir(),
+        "it has directories but no {METADATA_DIRECTORY}, like an unfinished restore: run `trenza \
+         store adopt` once it is complete; or, to begin a new store, run `trenza store init`"
+    );
+    Ok(root)
+}
+
+/// Ignores the directories that file systems create, such as `.snapshot`.
+fn has_vehicle_directory(root: &RootDirectory) -> io::Result<bool> {
+    for entry in root.join("").read_dir()? {
+        let entry = entry?;
+        let name = entry.file_name();
+        if name != "lost+found"
+            && !name.as_encoded_bytes().starts_with(b".")
+            && entry.file_type()?.is_dir()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Splits `path` into the canonical form of its longest part that exists, and the rest.

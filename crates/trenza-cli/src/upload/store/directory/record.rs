@@ -17,7 +17,7 @@ use crate::upload::store::claim::{StoreClaim, StoreId};
 pub const RECORD_NAME: &str = "upload-store";
 /// Releases without an ID file keep an empty directory `<marker>` here for each gateway, and
 /// c840116 also `<marker>.<generation>`.
-const MARKER_DIRECTORY: &str = ".trenza/gateways";
+pub const MARKER_DIRECTORY: &str = ".trenza/gateways";
 
 /// The default is the record of a gateway that has used no store.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -69,14 +69,28 @@ impl StoreRecord {
         }
     }
 
-    /// Takes over a successor that `trenza store` has pinned in the file. This process may still see the
-    /// original, through a bind mount or an earlier `upload_store`.
-    pub fn load_successor(&mut self, state_directory: &Path) {
-        if let Ok(Self { pin: Some(pin), .. }) = Self::read(state_directory)
-            && (self.list_claims().iter()).all(|claim| claim.store.epoch < pin.store.epoch)
-        {
-            self.conflict = Some(pin);
+    /// Takes over a later store that `trenza store` has pinned in the file, and returns whether there
+    /// is one. This process may still see the original, through a bind mount or an earlier `upload_store`.
+    pub fn load_adoption(&mut self, state_directory: &Path) -> bool {
+        let record = Self::read(state_directory).unwrap_or_default();
+        let is_later = |pin: &&StoreClaim| {
+            (self.list_claims().iter()).all(|claim| claim.store.epoch < pin.store.epoch)
+        };
+        match record.pin.as_ref().filter(is_later) {
+            None => return false,
+            // A separated store is related to no earlier pin.
+            Some(pin) if pin.store.ancestors.is_empty() && record.path == self.path => {
+                *self = record
+            }
+            Some(pin) => self.conflict = Some(pin.clone()),
         }
+        true
+    }
+
+    /// Whether the recorded directory was on the file system that holds `path`.
+    pub fn is_on_file_system_of(&self, path: &Path) -> bool {
+        (self.directory_id.zip(rustix::fs::statvfs(path).ok()))
+            .is_some_and(|(id, status)| id.file_system_id == status.f_fsid)
     }
 
     pub fn list_claims(&self) -> Vec<StoreClaim> {

@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use rustix::fs::{Access, access};
 use rustix::io::Errno;
 use tracing::{debug, info, warn};
 
@@ -42,7 +43,7 @@ enum Refusal {
     OtherStore(String),
     #[error(transparent)]
     Conflict(Conflict),
-    #[error("{1}, as the node at {0} reports")]
+    #[error("{1}, as {0} reports")]
     PeerConflict(String, Conflict),
 }
 
@@ -129,11 +130,17 @@ impl StoreRoot {
     pub async fn run_generation_loop(&self) {
         loop {
             tokio::time::sleep(GENERATION_INTERVAL).await;
-            if self.needs_generation.swap(false, Relaxed)
-                && let Err(error) = self.verify_path(&mut self.state.lock().unwrap(), true)
-            {
-                debug!(%error, "cannot begin a generation in upload_store");
-            }
+            self.flush_generation();
+        }
+    }
+
+    /// Begins a generation if one has been requested.
+    pub fn flush_generation(&self) {
+        let mut state = self.state.lock().unwrap();
+        if self.needs_generation.swap(false, Relaxed)
+            && let Err(error) = self.verify_path(&mut state, true)
+        {
+            debug!(%error, "cannot begin a generation in upload_store");
         }
     }
 
@@ -187,7 +194,9 @@ impl StoreRoot {
                     .map_err(|error| anyhow!("{error:#}: run `trenza store adopt`"))?,
             ),
         };
-        record.load_successor(&self.state_directory);
+        if record.load_adoption(&self.state_directory) {
+            state.pinned_mount_id = None;
+        }
         // The answers must be complete before they are checked.
         let has_answers = self.claims.has_first_query_ended();
         let path = normalize_path(&self.path)?;
@@ -222,6 +231,12 @@ impl StoreRoot {
             }
             let pin = match begin_generation(&root, store, record) {
                 Err(error) if is_out_of_space(&error) => return Ok(root),
+                // The unit's writable bind mount has moved away with the former directory.
+                Err(error) if access(root.join(""), Access::WRITE_OK) == Err(Errno::ROFS) => {
+                    bail!(
+                        "{error:#}: if the store was moved, run `systemctl reload trenza-gateway`"
+                    )
+                }
                 result => result?,
             };
             self.replace_record(record, record.with_pin(&path, &root, pin))?;
@@ -241,13 +256,13 @@ impl StoreRoot {
         if let Some((_, conflict)) = find_conflict(root, store, record.list_claims())? {
             bail!(Refusal::Conflict(conflict).into_error());
         }
-        for (address, claims) in self.claims.list_peer_claims() {
+        for (source, claims) in self.claims.list_peer_claims() {
             if let Some((claim, conflict)) = find_conflict(root, store, claims)? {
                 // The refusal must outlast a restart during which that peer is down.
                 let mut new_record = record.clone();
                 new_record.conflict = Some(claim);
                 self.replace_record(record, new_record)?;
-                bail!(Refusal::PeerConflict(address, conflict).into_error());
+                bail!(Refusal::PeerConflict(source, conflict).into_error());
             }
         }
         Ok(())

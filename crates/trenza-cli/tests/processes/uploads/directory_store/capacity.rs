@@ -24,7 +24,7 @@ fn uploads_that_together_exceed_the_inodes_complete_a_few_at_a_time() {
 #[test]
 fn an_upload_waits_for_the_space_of_a_file_that_another_vehicle_saved_before_the_start() {
     let mut testbed = create_clean_testbed(1, 1, 200);
-    let script = "mkdir uploads/ambulance-002 && fallocate -l 7M uploads/ambulance-002/saved";
+    let script = "mkdir uploads/.trenza uploads/ambulance-002 && fallocate -l 7M uploads/ambulance-002/saved";
     let store = start_with_small_store(&mut testbed, 8, script);
     let mut upload = Upload::start(&testbed, 0, "scan.dcm", 3 * MIB).unwrap();
     std::thread::sleep(Duration::from_secs(2));

@@ -118,7 +118,8 @@ fn a_store_that_ignores_case_gives_no_receipt_from_the_directory_of_another_vehi
     );
     // The PID namespace ends the file system's process with the gateway.
     let script = r#"truncate -s 16M image && mkntfs -qQF image && mkdir uploads &&
-        lowntfs-3g -o ignore_case image uploads && mkdir uploads/ambulance-001 && exec "$@""#;
+        lowntfs-3g -o ignore_case image uploads &&
+        mkdir uploads/.trenza uploads/ambulance-001 && exec "$@""#;
     let mut unshare = Command::new("unshare");
     unshare.current_dir(testbed.directory());
     unshare.args([
@@ -164,6 +165,15 @@ fn the_original_is_accepted_after_a_read_only_copy() {
     assert_upload_refused(&testbed, "it is a copy");
     run_beside_gateway(&testbed, "umount -l uploads");
     assert_upload_saved(&testbed, "second");
+}
+
+#[test]
+fn a_store_that_is_read_only_for_the_gateway_asks_for_a_reload() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let init = format_store_command(&testbed, "init");
+    let script = format!("{init} && mount --bind -o ro uploads uploads && exec \"$@\"");
+    start_in_mount_namespace(&mut testbed, &script);
+    assert_upload_refused(&testbed, "systemctl reload trenza-gateway");
 }
 
 #[test]
@@ -249,6 +259,30 @@ fn the_original_under_a_mount_point_is_refused_after_the_loss_of_the_record() {
         testbed.start().unwrap();
         assert_upload_refused(&testbed, "has been replaced");
     });
+}
+
+#[test]
+fn an_adoption_without_privileges_marks_the_mount_point_over_the_original_or_fails() {
+    let mut testbed = start_with_record(
+        r#"cp -a uploads copy && mount -t tmpfs tmpfs uploads && cp -a copy/. uploads && exec "$@""#,
+    );
+    let adopt = format_store_command(&testbed, "adopt");
+    let adopt = format!("setpriv --bounding-set=-all --inh-caps=-all {adopt}");
+    run_beside_gateway(
+        &testbed,
+        &format!("chmod a-w . && {adopt} 2>&1 | grep 'as root' && chmod u+w . && {adopt}"),
+    );
+    assert_upload_saved(&testbed, "second");
+    let restart_without_record = |testbed: &mut Testbed| {
+        testbed.gateways[0].kill();
+        run_shell(testbed, "rm */upload-store");
+        testbed.start().unwrap();
+    };
+    restart_without_record(&mut testbed);
+    assert_upload_refused(&testbed, "may be a mount point");
+    run_shell(&testbed, &format_store_command(&testbed, "adopt"));
+    restart_without_record(&mut testbed);
+    assert_upload_saved(&testbed, "third");
 }
 
 #[test]

@@ -40,7 +40,7 @@ pub fn write_earlier_record(testbed: &Testbed, index: usize, name: &str, release
     });
     if release == Release::WithGenerations {
         (record["is_marker_unique"], record["generation"]) = (true.into(), 3.into());
-        fs::create_dir(marker_path.with_extension("3")).unwrap();
+        fs::create_dir_all(marker_path.with_extension("3")).unwrap();
     }
     let state_directory = testbed.gateways[index].state_directory();
     fs::create_dir_all(&state_directory).unwrap();

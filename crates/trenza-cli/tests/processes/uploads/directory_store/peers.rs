@@ -70,6 +70,7 @@ fn a_gateway_that_missed_a_move_under_an_earlier_release_refuses_the_original() 
     run_concurrently(Release::ALL, |release| {
         let mut testbed = create_cluster();
         write_earlier_record(&testbed, 0, "link-0", release);
+        write_earlier_record(&testbed, 1, "link-1", release);
         run_shell(&testbed, MOVE_SECOND_NODE);
         write_earlier_record(&testbed, 1, "link-1", release);
         start_and_pin(&mut testbed, 1);
@@ -136,4 +137,58 @@ fn nodes_may_have_unrelated_stores_and_a_silent_peer_stops_no_upload() {
     testbed.gateways[1].send_signal(Signal::STOP).unwrap();
     testbed.gateways[0].start().unwrap();
     assert_upload_saved(&testbed, "second");
+    let is_unverified = || get_status(&testbed.gateways[0])["uploads"]["store_unverified"] == true;
+    assert!(is_unverified());
+    testbed.gateways[1].send_signal(Signal::CONT).unwrap();
+    wait_until("the peer's answer", || !is_unverified());
+}
+
+#[test]
+fn an_adoption_on_a_stopped_node_reaches_a_running_one() {
+    let mut testbed = create_cluster();
+    start_and_pin(&mut testbed, 0);
+    testbed.agents[0].start().unwrap();
+    run_shell(&testbed, MOVE_SECOND_NODE);
+    run_store_command(&testbed.gateways[1], "adopt");
+    wait_for_store_error(&testbed.gateways[0], "of epoch 1 has replaced it");
+    testbed.gateways[0].start().unwrap();
+    assert_upload_refused(&testbed, "of epoch 1 has replaced it");
+    run_shell(&testbed, "ln -sfn copy link-0");
+    assert_upload_saved(&testbed, "report");
+}
+
+#[test]
+fn a_nodes_own_store_that_began_as_a_copy_migrates_with_no_operator_step() {
+    run_concurrently(Release::ALL, |release| {
+        let mut testbed = create_cluster();
+        write_earlier_record(&testbed, 0, "link-0", release);
+        run_shell(&testbed, MOVE_SECOND_NODE);
+        write_earlier_record(&testbed, 1, "link-1", release);
+        start_and_pin(&mut testbed, 1);
+        start_and_pin(&mut testbed, 0);
+        start_and_pin(&mut testbed, 1);
+        testbed.agents[0].start().unwrap();
+        assert_upload_saved(&testbed, "report");
+        assert!(get_status(&testbed.gateways[1])["uploads"]["store_error"].is_null());
+    });
+}
+
+#[test]
+fn a_separated_store_and_its_copy_do_not_exclude_each_other() {
+    let mut testbed = create_cluster();
+    write_earlier_record(&testbed, 0, "link-0", Release::WithGenerations);
+    start_and_pin(&mut testbed, 0);
+    testbed.agents[0].start().unwrap();
+    run_shell(&testbed, MOVE_SECOND_NODE);
+    run_store_command(&testbed.gateways[1], "adopt");
+    wait_for_store_error(&testbed.gateways[0], "has replaced it");
+    run_successfully(create_store_command(&testbed.gateways[0], "adopt").arg("--separate"));
+    assert_upload_saved(&testbed, "report");
+    for index in [0, 1] {
+        run_store_command(&testbed.gateways[index], "adopt");
+        start_and_pin(&mut testbed, 1);
+        start_and_pin(&mut testbed, 0);
+        assert_upload_saved(&testbed, &index.to_string());
+        assert!(get_status(&testbed.gateways[1])["uploads"]["store_error"].is_null());
+    }
 }

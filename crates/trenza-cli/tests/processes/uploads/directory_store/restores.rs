@@ -2,12 +2,13 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use trenza_cli::testbed::Testbed;
 
 use super::identity::{
     assert_upload_refused, assert_upload_saved, run_concurrently, wait_for_store_error,
 };
-use super::{create_store_command, run_shell, run_store_command};
+use super::{create_store_command, run_shell, run_store_command, start_in_mount_namespace};
 use crate::operations::*;
 
 /// Returns a running gateway, and `backup` with the files `large` and `report`.
@@ -178,6 +179,47 @@ fn a_snapshot_from_before_a_receipt_is_refused_without_a_restart_in_between() {
     run_shell(&testbed, "rm -r uploads/* && cp -a snapshot/. uploads");
     wait_for_store_error(&testbed.gateways[0], "an earlier state");
     assert_upload_refused(&testbed, "an earlier state");
+}
+
+#[test]
+fn a_snapshot_from_before_a_receipt_is_refused_after_an_immediate_stop() {
+    let mut testbed = create_backup();
+    assert_upload_saved(&testbed, "second");
+    for node in [&mut testbed.agents[0], &mut testbed.gateways[0]] {
+        node.send_signal(Signal::TERM).unwrap();
+        node.process.as_mut().unwrap().wait_for_exit().unwrap();
+    }
+    run_shell(&testbed, "rm -r uploads/* && cp -a backup/. uploads");
+    testbed.start().unwrap();
+    assert_upload_refused(&testbed, "an earlier state");
+}
+
+/// Starts a gateway without state on a new disk, where a restore has created only `path` so far.
+fn start_during_restore(path: &str) -> Testbed {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let script = format!(
+        r#"mkdir uploads && mount -t tmpfs tmpfs uploads && mkdir -p uploads/{path} && exec "$@""#
+    );
+    start_in_mount_namespace(&mut testbed, &script);
+    testbed
+}
+
+#[test]
+fn a_new_gateway_begins_no_store_on_a_disk_with_a_vehicles_directory() {
+    assert_upload_refused(&start_during_restore("ambulance-001"), "unfinished restore");
+    assert_upload_saved(&start_during_restore("lost+found"), "report");
+}
+
+/// A store of release 6558d14 has the same entries.
+#[test]
+#[should_panic(expected = "a receipt during the restore")]
+fn known_issue_a_new_gateway_begins_no_store_in_restored_metadata_without_an_id_file() {
+    let testbed = start_during_restore(".trenza/v1/ambulance-001");
+    let output = create_send_command(&testbed, "report", b"1").output();
+    assert!(
+        !output.unwrap().status.success(),
+        "a receipt during the restore"
+    );
 }
 
 #[test]
