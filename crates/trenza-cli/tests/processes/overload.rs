@@ -151,13 +151,13 @@ fn a_feed_needs_no_optional_option_of_the_gateways_udp_sockets() {
     let mut testbed = create_clean_testbed(1, 2, 200);
     let gateway = &mut testbed.gateways[0];
     gateway.merge_config(toml! { workers = 2 }).unwrap();
-    // Without -f, only the calls of the main thread fail. Its first twelve are those of the UDP sockets.
+    // The first call is for the metrics listener, and the next twelve are for the UDP sockets.
     let mut strace = Command::new("strace");
     strace
         .args([
             "-Dqq",
             "--trace=setsockopt",
-            "--inject=setsockopt:error=ENOPROTOOPT:when=1..12",
+            "--inject=setsockopt:error=ENOPROTOOPT:when=2..13",
         ])
         .args([PROGRAM, "gateway", "--config"])
         .arg(gateway.config_path());
