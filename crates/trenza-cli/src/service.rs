@@ -37,7 +37,7 @@ pub use self::state_table::StateSource;
 use crate::config::{ClassName, Name, Protocol, ServiceConfig};
 use crate::daemon::descriptors::check_descriptor;
 use crate::protocol::Refusal;
-use crate::relay::dialer::{ServiceDialer, UdpSources, is_local_limit};
+use crate::relay::dialer::{ServiceDialer, UdpSources, WindowSlot, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::tcp::ProgramSocket;
 use crate::relay::udp::{QueueBudget, ServiceSocket};
@@ -106,7 +106,7 @@ impl Service {
         let _permit = origin.vehicle.reserve_socket(origin.class)?;
         let record = self.counters.start_record();
         // Boxed so that the task of an idle connection keeps no room for it.
-        let socket = Box::pin(async {
+        let (socket, slot) = Box::pin(async {
             tokio::select! {
                 biased;
                 error = wait_for_failure(send, receive) => Err(error),
@@ -124,7 +124,7 @@ impl Service {
         let result = tokio::select! {
             biased;
             result = tcp::relay(&socket, send, receive) => result,
-            error = wait_until_unreachable(&socket, origin.class) => {
+            error = wait_until_unreachable(&socket, slot, origin.class) => {
                 self.record_attempt(Err(error))
             }
             Some(never) = OptionFuture::from(monitor) => match never {},
@@ -172,14 +172,17 @@ impl Service {
         )?)
     }
 
-    async fn connect_tcp(&self, origin: &Origin) -> Result<Arc<ProgramSocket>> {
-        let connection = (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into());
-        let socket = self.record_attempt(connection.await)?;
+    async fn connect_tcp(&self, origin: &Origin) -> Result<(Arc<ProgramSocket>, WindowSlot)> {
+        let monitor = Arc::clone(&self.monitor);
+        let report_overload = move |is_overloaded| monitor.set_overloaded(is_overloaded);
+        let connection =
+            (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into(), report_overload);
+        let (socket, slot) = self.record_attempt(connection.await)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
-        let header = self.build_proxy_header(origin, socket.peer_addr()?)?;
+        let header = self.build_proxy_header(origin, slot.address)?;
         let socket = ProgramSocket::for_service(socket, &self.counters);
         socket.write_header(&header)?;
-        Ok(socket)
+        Ok((socket, slot))
     }
 
     fn record_attempt<T>(&self, result: std::io::Result<T>) -> Result<T> {

@@ -2,8 +2,9 @@
 
 mod addresses;
 mod destinations;
+mod dispatcher;
 mod host_probes;
-mod retries;
+mod queue;
 mod sources;
 mod udp_status;
 
@@ -13,30 +14,25 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, TryFutureExt};
 use socket2::Socket;
-use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::addresses::AddressCache;
 pub use self::destinations::{Destinations, SocketHistory, Verdict};
+use self::dispatcher::Dispatcher;
+pub use self::dispatcher::WindowSlot;
 use self::host_probes::HostProbes;
-use self::retries::ConnectRetries;
 use self::sources::Sources;
 pub use self::sources::{bind_source, list_ephemeral_ports};
 pub use self::udp_status::UdpStatus;
 use super::udp::ports::UdpSource;
 pub use super::udp::ports::{PortLease, UdpSources};
 use crate::config::HostPort;
-use crate::daemon::descriptors::{Priority, check_descriptor};
 
-/// For a name's first lookup, and for each of its addresses.
+/// For a name's first lookup, and for a service that accepts no connection.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The next address is tried too after this long (RFC 8305 section 5).
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 /// Threads that search for one service's source ports at a time.
 const THREAD_COUNT: usize = 2;
 /// Vehicles are hashed to queues that take turns, so that one's burst delays few of the others.
@@ -50,7 +46,7 @@ pub struct ServiceDialer {
     pub destinations: Arc<Destinations>,
     host_probes: Arc<tokio::sync::Mutex<HostProbes>>,
     sources: Arc<Sources>,
-    retries: Arc<ConnectRetries>,
+    dispatcher: Arc<Dispatcher>,
     threads: Arc<Semaphore>,
     queues: Arc<[Semaphore; QUEUE_COUNT]>,
 }
@@ -67,36 +63,9 @@ impl ServiceDialer {
             destinations: Arc::default(),
             host_probes: Arc::default(),
             sources: Arc::new(Sources::new(source_addresses, udp_sources)),
-            retries: Arc::new(ConnectRetries::new()),
+            dispatcher: Arc::default(),
             threads: Arc::new(Semaphore::new(THREAD_COUNT)),
             queues: Arc::new(std::array::from_fn(|_| Semaphore::new(THREAD_COUNT))),
-        }
-    }
-
-    /// Connects to the first address of the service that accepts. Each attempt holds a descriptor,
-    /// and takes none that is reserved for a higher `priority`.
-    pub async fn connect_tcp(
-        &self,
-        vehicle_name: &str,
-        priority: Priority,
-    ) -> io::Result<TcpStream> {
-        let mut addresses = self.resolve_addresses().await?.into_iter();
-        let mut attempts = FuturesUnordered::new();
-        let mut last_error = ErrorKind::AddrNotAvailable.into();
-        loop {
-            attempts.extend(addresses.next().map(|address| {
-                self.attempt_tcp(vehicle_name, priority, address)
-                    .inspect_ok(move |_| self.addresses.promote_address(address))
-            }));
-            tokio::select! {
-                biased;
-                result = attempts.next() => match result {
-                    Some(Ok(socket)) => return Ok(socket),
-                    Some(Err(error)) => last_error = error,
-                    None => return Err(last_error),
-                },
-                () = sleep(ATTEMPT_DELAY), if addresses.len() > 0 => {}
-            }
         }
     }
 
@@ -132,36 +101,15 @@ impl ServiceDialer {
 
     async fn attempt_udp(&self, vehicle_name: &str, address: SocketAddr) -> io::Result<UdpSource> {
         let name = vehicle_name.to_owned();
-        let open = move |sources: &Sources, _| sources.connect_udp(&name, address);
+        let open = move |sources: &Sources| sources.connect_udp(&name, address);
         self.open_socket(vehicle_name, open).await
     }
 
-    async fn attempt_tcp(
-        &self,
-        vehicle_name: &str,
-        priority: Priority,
-        address: SocketAddr,
-    ) -> io::Result<TcpStream> {
-        let open = move |sources: &Sources, _| {
-            let socket = sources.start_tcp_connection(address)?;
-            check_descriptor(&socket, priority)
-                .map_err(|error| io::Error::new(ErrorKind::QuotaExceeded, error))?;
-            Ok(socket)
-        };
-        let start_attempt = move || async move {
-            TcpStream::from_std(self.open_socket(vehicle_name, open).await?.into())
-        };
-        self.retries
-            .connect_socket(hash_name(vehicle_name), address, start_attempt)
-            .await
-    }
-
     /// Uses another thread, because the kernel's search for a free port can take milliseconds.
-    /// `open` gets the hash of `vehicle_name`.
     async fn open_socket<T: Send + 'static>(
         &self,
         vehicle_name: &str,
-        open: impl FnOnce(&Sources, u64) -> io::Result<T> + Send + 'static,
+        open: impl FnOnce(&Sources) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let hash = hash_name(vehicle_name);
         let Self {
@@ -176,7 +124,7 @@ impl ServiceDialer {
             let thread_permit = threads.acquire_owned().await;
             tokio::task::spawn_blocking(move || {
                 let _thread_permit = thread_permit;
-                open(&sources, hash)
+                open(&sources)
             })
             .await?
         });

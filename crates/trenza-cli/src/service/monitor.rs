@@ -105,7 +105,6 @@ impl ServiceMonitor {
     }
 
     /// While `is_overloaded` holds, new connections go to another instance of the service.
-    #[allow(dead_code)]
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.update_conditions(|conditions| conditions.is_overloaded = is_overloaded);
     }

@@ -71,6 +71,8 @@ pub struct Outbound {
     /// The received segments up to the FIN, if the relay saw that before any reset.
     fin_segment_count: Option<u32>,
     has_fin_before_reset: bool,
+    /// Whether the reset was the first segment after the FIN, so that no SYN can have caused it.
+    is_reset_unprompted: bool,
     is_port_reused: bool,
     is_delivered: bool,
 }
@@ -82,6 +84,7 @@ impl Outbound {
             state: State::Open,
             fin_segment_count: None,
             has_fin_before_reset: false,
+            is_reset_unprompted: false,
             is_port_reused: false,
             is_delivered: false,
         }
@@ -120,6 +123,9 @@ impl Outbound {
             return;
         }
         self.has_fin_before_reset = reset.has_fin;
+        self.is_reset_unprompted =
+            self.fin_segment_count == Some(reset.segment_count.wrapping_sub(1));
+        self.is_port_reused &= !self.is_reset_unprompted;
         let end_time = now + self.compute_reuse_timeout(reset);
         self.state = if reset.has_fin && (self.is_port_reused || reset.has_segment_in_flight) {
             State::Closed
@@ -143,7 +149,7 @@ impl Outbound {
     /// may precede or follow the reset that the new connection's SYN has caused.
     pub fn handle_port_reuse(&mut self) {
         self.is_port_reused = true;
-        if self.has_fin_before_reset && self.state != State::Aborted {
+        if self.has_fin_before_reset && !self.is_reset_unprompted && self.state != State::Aborted {
             self.state = State::Closed;
         }
     }
@@ -183,7 +189,7 @@ impl Outbound {
     /// a reset, and then repeats the SYN. A reset that directly follows the FIN had no such SYN.
     fn compute_reuse_timeout(&self, reset: &Reset) -> Duration {
         let may_follow_syn = match self.fin_segment_count {
-            Some(count) => reset.segment_count.wrapping_sub(count) > 1,
+            Some(_) => !self.is_reset_unprompted,
             None => reset.ack_age >= MIN_RESET_DELAY,
         };
         match self.role == Role::Client && reset.has_fin {

@@ -157,6 +157,9 @@ fn nothing_is_forwarded_after_a_reset_that_no_close_explains() {
         if random.random() {
             history.events.push((0, Event::Fin));
             history.reset.segment_count = FIN_SEGMENT_COUNT.wrapping_add(1);
+            // The client repeats its aborted request from the same port.
+            let retry_time = random.random_range(RESET_TIME - 50..RESET_TIME + 50);
+            history.events.push((retry_time, Event::PortReuse));
             limit = MIN_RESET_DELAY;
         }
         let outcome = history.run();

@@ -1,0 +1,20 @@
+# One queue for each service
+
+**Problem.** With SYN cookies, `connect` succeeds while a full accept queue has dropped the handshake, and any segment but the first then draws a reset. The
+[repeated attempts](accept-queue-overflow-after-an-outage.md) also signalled overload by refusing messages. Three checks lost 51 of 400, 199 of 500 and 37 of 300.
+
+A model on real sockets, with 300 messages and a backlog of 5, lost these with 24 concurrent attempts:
+
+| Policy | Lost |
+| --- | --- |
+| A slot is held until `connect` returns | 48 to 53 |
+| It is held until the first ACK | 2 to 9 |
+| Replay if nothing was acknowledged | 0, but one run of this policy had 2 duplicates |
+| One segment, and no FIN, until the first ACK | 0. Kept |
+
+Attempts belong to the queue and not to a stream, so a hung address delays nobody, and vehicles take turns as connections succeed. A fixed window was not built: a small one limits a healthy
+burst to a few connections in each RTT, and a large one leaves many first segments in exponential backoff. The window grows with each handshake and halves with each dropped SYN.
+
+**Cost.** A connection's second segment and its FIN wait for one backend RTT and a poll, from 1 ms. The kernel has no event for an ACK that the relay could tell from a reset.
+
+**Limit.** A connection whose client sends nothing has no segment to repeat. If its handshake is dropped, a service that speaks first never sees it, as without a forward.

@@ -1,0 +1,19 @@
+# A reset is an abort only if nothing else explains it
+
+**Problem.** Of 2,000 messages that were written and closed during an outage of 100 s, 10 to 15 were discarded. A client's kernel frees a closed socket after 60 s. A SYN from the same port then
+gets a challenge ACK and answers with a reset, which gives the same EPIPE as an abort. A service's greeting to a closed client did the same. Separately, a response had only 40 ms to leave before
+the reset of a close with unread input, so 47 of 120 were lost on links with 1% loss.
+
+| Option | Result |
+| --- | --- |
+| Deliver everything that ended with a FIN | Not built: it delivers a half-closed request long after [its abort](aborted-requests.md) |
+| Ignore a reset from 60 s after the FIN | Not built: that time is the client's setting |
+| Wait 4 s for a new connection after every such reset | Not built: every abort of a half-closed request is then 4 s late |
+| Wait that long only if another segment came between the FIN and the reset | Kept. `tcpi_segs_in` counts the SYN |
+| A reset with a segment of the relay in flight is a close | Kept. It replaces the special case for [the relay's FIN](reset-from-a-discarded-socket.md) |
+| A response waits for its acknowledgment, for as long as it makes progress | Kept |
+
+The service must still learn that its client has gone, but a plain reset would discard the part of the request that it has not read. Code 8 tells the other relay to deliver that first.
+
+**Cost.** This reverses [an earlier choice](response-before-a-reset.md). A response or a half-closed request that is aborted within 1 s, on a connection with input, arrives if a link returns
+within 3 s. The relay's socket is the same as after a close with unread input. A client that closes with unread input and no shutdown still loses what cannot leave in 40 ms, because that is also how it cancels a request.
