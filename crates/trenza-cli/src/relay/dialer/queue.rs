@@ -163,7 +163,8 @@ impl<W> ConnectionQueue<W> {
                 state.attempt_count += 1;
                 return Some(*address);
             }
-            if state.error_time.is_none() {
+            // After an earlier error, both addresses may accept, and one connection would be reset.
+            if state.error_time < Some(arrival) {
                 start_time += ATTEMPT_DELAY;
             }
         }

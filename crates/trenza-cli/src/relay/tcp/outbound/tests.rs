@@ -69,13 +69,16 @@ impl History {
         let convert_time = |time_ms| start + Duration::from_millis(time_ms);
         self.events.sort_by_key(|(time_ms, _)| *time_ms);
         let (mut events, mut outcome) = (self.events.iter().peekable(), Outcome::default());
+        let mut now = start;
         loop {
             let (previous, timeout) = (outbound.state(), outbound.get_timeout());
             let event = events.next_if(|(ms, _)| timeout.is_none_or(|end| convert_time(*ms) < end));
-            let Some(now) = event.map(|(time_ms, _)| convert_time(*time_ms)).or(timeout) else {
+            let Some(time) = event.map(|(time_ms, _)| convert_time(*time_ms)).or(timeout) else {
                 assert!(matches!(previous, State::Closed | State::Aborted));
                 return outcome;
             };
+            // A timeout that has already passed is handled at once.
+            now = now.max(time);
             match event.map(|(_, event)| event) {
                 Some(Event::Fin) => outbound.handle_fin(FIN_SEGMENT_COUNT),
                 Some(Event::Reset) => outbound.handle_reset(now, &self.reset),
