@@ -37,7 +37,8 @@ One gateway worker shared a core with busy loops, on a loaded host. The new buil
 | 13,000 kbit/s each | c840116 | 336 | 5,396 | 11 |
 | | New | 59 | 4,724 | 0 |
 | | New, with a limit on video | 65 | 2,524 | 0 |
-| 9,000 kbit/s each | New | 95 | 1,689 | 132 |
+| 9,000 kbit/s each | c840116 | 265 | 5,446 | 0 |
+| | New, two runs after later changes to streams and relays | 59, 95 | 2,606, 1,689 | 0, 132 |
 | 18,000 kbit/s each | New | 69 | 3,424 | 22 |
 
 After a 20 s outage of 24 vehicles with 72 streams each, on a worker that was about 80% busy, feeds were current in 3.5 s. That build had only the second row.
@@ -60,6 +61,6 @@ With all rows and 28 vehicles, at 56 to 80% busy, they took 5.2 s.
 
 ## Left
 
-- Goodput still falls when video alone exceeds the capacity, and the general queue then overflows. Probably the feed's prompt RTT samples hide that queue from the link's congestion controller.
+- Goodput past the capacity is lower than that of c840116, and the general queue can overflow. The cause is not traced. The run with a limit on video had later changes too, so that comparison is not clean. Probably the feed's prompt RTT samples hide that queue from the link's congestion controller.
 - The byte limits of stall probes and challenges, and the restart limiter, protect slow links and not gateways. They remain separate. Acknowledgments draw on no packet budget.
 - With 75 connections for each vehicle, status flows still stall 10 to 20 s after an outage of 10 s on a node that is 72% busy.
