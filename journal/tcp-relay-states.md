@@ -10,6 +10,8 @@ the reset of a close with unread input, so 47 of 120 were lost on links with 1% 
 | Ignore a reset from 60 s after the FIN | Not built: that time is the client's setting |
 | Wait 4 s for a new connection after every such reset | Not built: every abort of a half-closed request is then 4 s late |
 | Wait that long only if another segment came between the FIN and the reset | Kept. `tcpi_segs_in` counts the SYN |
+| Count segments only at the FIN | Failed: one keepalive probe looked like the SYN, so 16 of 16 aborted requests arrived beside their retries from the same port |
+| Count them each second until delivery, and trust a count that has lasted 1 s | Kept. A probe is in doubt for up to 2 s. A single sample could fall between a SYN and its reset, and lose a message |
 | A reset with a segment of the relay in flight is a close | Kept. It replaces the special case for [the relay's FIN](reset-from-a-discarded-socket.md) |
 | A response waits for its acknowledgment, for as long as it makes progress | Kept |
 

@@ -4,6 +4,8 @@ mod aborts;
 mod agent_restarts;
 mod closed_senders;
 mod reloads;
+mod responses;
+mod retries;
 mod urgent_data;
 
 use std::io::{Read, Write};

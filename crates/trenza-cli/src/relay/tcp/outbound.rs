@@ -20,6 +20,9 @@ const MAX_CLOSE_DELAY: Duration = Duration::from_secs(1);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// The longest wait for a repeated SYN. The initial RTO is 1 s, or 3 s in older stacks (RFC 6298 section 2.1).
 const REUSE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A segment that no reset has followed for this long was no SYN that a later reset belongs to.
+/// After this initial RTO, a client repeats its SYN, which is one more segment.
+pub const SEGMENT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Which program is at the other end of the socket.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -68,10 +71,12 @@ pub enum State {
 pub struct Outbound {
     role: Role,
     state: State,
-    /// The received segments up to the FIN, if the relay saw that before any reset.
-    fin_segment_count: Option<u32>,
+    /// The received segments that are known to be no SYN, if the relay saw the FIN before any reset.
+    known_segment_count: Option<u32>,
+    /// The latest count of received segments, and when it was first seen.
+    latest_segment_count: Option<(u32, Instant)>,
     has_fin_before_reset: bool,
-    /// Whether the reset was the first segment after the FIN, so that no SYN can have caused it.
+    /// Whether the reset was the first segment after the known ones, so that no SYN can have caused it.
     is_reset_unprompted: bool,
     is_port_reused: bool,
     is_delivered: bool,
@@ -82,7 +87,8 @@ impl Outbound {
         Self {
             role,
             state: State::Open,
-            fin_segment_count: None,
+            known_segment_count: None,
+            latest_segment_count: None,
             has_fin_before_reset: false,
             is_reset_unprompted: false,
             is_port_reused: false,
@@ -112,9 +118,18 @@ impl Outbound {
         }
     }
 
-    /// The program's FIN has arrived, as one of `segment_count` segments.
-    pub fn handle_fin(&mut self, segment_count: u32) {
-        self.fin_segment_count = Some(segment_count);
+    /// The socket has received `segment_count` segments, with a FIN and without a reset. Repeated
+    /// calls keep a keepalive probe or an ACK from being taken for the SYN of a reused port.
+    pub fn handle_segment_count(&mut self, now: Instant, segment_count: u32) {
+        self.known_segment_count.get_or_insert(segment_count);
+        match self.latest_segment_count {
+            Some((count, time)) if count == segment_count => {
+                if now - time >= SEGMENT_CHECK_INTERVAL {
+                    self.known_segment_count = Some(count);
+                }
+            }
+            _ => self.latest_segment_count = Some((segment_count, now)),
+        }
     }
 
     /// Only the first call has an effect.
@@ -124,7 +139,7 @@ impl Outbound {
         }
         self.has_fin_before_reset = reset.has_fin;
         self.is_reset_unprompted =
-            self.fin_segment_count == Some(reset.segment_count.wrapping_sub(1));
+            self.known_segment_count == Some(reset.segment_count.wrapping_sub(1));
         self.is_port_reused &= !self.is_reset_unprompted;
         let end_time = now + self.compute_reuse_timeout(reset);
         self.state = if reset.has_fin && (self.is_port_reused || reset.has_segment_in_flight) {
@@ -188,7 +203,7 @@ impl Outbound {
     /// A SYN from a reused port gets a challenge ACK (RFC 5961 section 4.2). Its sender answers with
     /// a reset, and then repeats the SYN. A reset that directly follows the FIN had no such SYN.
     fn compute_reuse_timeout(&self, reset: &Reset) -> Duration {
-        let may_follow_syn = match self.fin_segment_count {
+        let may_follow_syn = match self.known_segment_count {
             Some(_) => !self.is_reset_unprompted,
             None => reset.ack_age >= MIN_RESET_DELAY,
         };

@@ -12,12 +12,13 @@ use std::time::{Duration, Instant};
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tracing::warn;
 use trenza::StreamSink;
 
 use super::inbound::Inbound;
 use super::info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
-use super::outbound::{Outbound, Reset, Role, State};
+use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
 use crate::relay::TrafficCounters;
 
 /// The value of `tcpi_state` after a reset, and after both FINs.
@@ -151,8 +152,18 @@ impl ProgramSocket {
             // The socket is not registered for urgent data, so this interest is ready only at a FIN
             // or a reset. Unlike a read, it sees the FIN behind bytes that the stream cannot take.
             let _ = self.stream.ready(Interest::PRIORITY).await;
-            if let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
-                self.update(|each| each.outbound.handle_fin(info.tcpi_segs_in));
+            // The kernel has no event for a segment without data.
+            while let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
+                let (now, segment_count) = (Instant::now(), info.tcpi_segs_in);
+                self.update(|each| each.outbound.handle_segment_count(now, segment_count));
+                if self.inspect(|each| each.outbound.is_delivered()) {
+                    break;
+                }
+                // Boxed so that the task of an idle connection keeps no room for it.
+                let wait_for_error = || self.stream.ready(Interest::ERROR);
+                if (Box::pin(timeout(SEGMENT_CHECK_INTERVAL, wait_for_error())).await).is_ok() {
+                    break;
+                }
             }
         }
         let _ = self.stream.ready(Interest::ERROR).await;

@@ -9,7 +9,7 @@ use super::*;
 use crate::pauses::{pause_node, write_request};
 use crate::support::set_outages;
 
-fn abort_socket(socket: TcpStream) {
+pub(super) fn abort_socket(socket: TcpStream) {
     (SockRef::from(&socket).set_linger(Some(Duration::ZERO))).unwrap();
 }
 

@@ -10,7 +10,7 @@ use super::*;
 use crate::support::set_outages;
 
 /// Closes `socket`, and waits until its kernel has discarded it, which by default takes 60 s.
-fn close_and_expire_socket(socket: TcpStream) {
+pub(super) fn close_and_expire_socket(socket: TcpStream) {
     let timeout_s: libc::c_int = 1;
     let (pointer, length) = ((&raw const timeout_s).cast(), size_of_val(&timeout_s) as _);
     let (level, option) = (libc::IPPROTO_TCP, libc::TCP_LINGER2);
@@ -52,7 +52,7 @@ fn their_bytes_arrive_although_the_readers_half_close_draws_a_reset() {
     }
 }
 
-fn connect_from(source: SocketAddr, destination: SocketAddr) -> TcpStream {
+pub(super) fn connect_from(source: SocketAddr, destination: SocketAddr) -> TcpStream {
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
     socket.bind(&source.into()).unwrap();
     socket.connect(&destination.into()).unwrap();

@@ -10,6 +10,8 @@ const SEED_COUNT: u64 = 5000;
 #[derive(Clone, Copy, Debug)]
 enum Event {
     Fin,
+    /// The relay sees this many segments after the FIN.
+    Segments(u32),
     Reset,
     PortReuse,
     Progress,
@@ -80,7 +82,10 @@ impl History {
             // A timeout that has already passed is handled at once.
             now = now.max(time);
             match event.map(|(_, event)| event) {
-                Some(Event::Fin) => outbound.handle_fin(FIN_SEGMENT_COUNT),
+                Some(Event::Fin) => outbound.handle_segment_count(now, FIN_SEGMENT_COUNT),
+                Some(Event::Segments(count)) => {
+                    outbound.handle_segment_count(now, FIN_SEGMENT_COUNT.wrapping_add(*count))
+                }
                 Some(Event::Reset) => outbound.handle_reset(now, &self.reset),
                 Some(Event::PortReuse) => outbound.handle_port_reuse(),
                 Some(Event::Progress) => outbound.handle_progress(now),
@@ -123,6 +128,30 @@ fn a_reused_port_never_aborts_a_closed_clients_message() {
         history.events.push((reuse_time, Event::PortReuse));
         (history.events).push((random.random_range(0..2 * RESET_TIME), Event::Delivery));
         history.run().abort_delay.is_none()
+    });
+}
+
+#[test]
+fn only_a_recent_segment_may_be_the_syn_of_a_reused_port() {
+    check_histories(|history, random| {
+        (history.role, history.reset.has_fin) = (Role::Client, true);
+        (
+            history.reset.has_segment_in_flight,
+            history.reset.has_exchanged_data,
+        ) = (false, false);
+        let (count, age_ms) = (random.random_range(1..5), random.random_range(0..2000));
+        history.reset.segment_count = FIN_SEGMENT_COUNT.wrapping_add(count + 1);
+        history.events.extend([
+            (0, Event::Fin),
+            (RESET_TIME - 1 - age_ms, Event::Segments(count)),
+            (RESET_TIME - 1, Event::Segments(count)),
+            (
+                RESET_TIME - 1 + random.random_range(0..3500),
+                Event::PortReuse,
+            ),
+        ]);
+        let is_abort = Duration::from_millis(age_ms) >= SEGMENT_CHECK_INTERVAL;
+        history.run().abort_delay.is_some() == is_abort
     });
 }
 

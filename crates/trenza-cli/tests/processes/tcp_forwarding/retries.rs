@@ -1,0 +1,101 @@
+//! Half-closed requests that their client aborts, and repeats from the same port.
+
+use std::io::ErrorKind;
+use std::os::fd::AsRawFd;
+use std::thread::sleep;
+
+use socket2::TcpKeepalive;
+use trenza_cli::testbed::wait_for;
+use trenza_emulator::Direction;
+
+use super::aborts::{abort_socket, start_testbed};
+use super::closed_senders::{close_and_expire_socket, connect_from};
+use super::*;
+use crate::pauses::write_request;
+use crate::support::set_outages;
+
+/// Makes `client` send one keepalive probe after 1 s.
+fn enable_keepalive(client: &TcpStream) {
+    let keepalive = TcpKeepalive::new()
+        .with_time(Duration::from_secs(1))
+        .with_interval(Duration::from_secs(600));
+    SockRef::from(client).set_tcp_keepalive(&keepalive).unwrap();
+}
+
+#[test]
+fn only_the_retry_arrives() {
+    for (has_connector, has_keepalive) in [(false, false), (false, true), (true, true)] {
+        let mut testbed = start_testbed(has_connector);
+        let open = testbed.connect(0, Service::Records).unwrap();
+        let forward = open.client.peer_addr().unwrap();
+        // No other test takes a port of this address.
+        let mut client = connect_from(SocketAddr::from(([127, 8, 0, 2], 0)), forward);
+        let source = client.local_addr().unwrap();
+        let server = testbed.accept(Service::Records).unwrap();
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        write_request(&client);
+        if has_keepalive {
+            enable_keepalive(&client);
+        }
+        // The probe is in doubt for up to 2 s.
+        sleep(Duration::from_secs(6));
+        abort_socket(client);
+        client = connect_from(source, forward);
+        write_request(&client);
+        wait_for_status(&testbed.agents[0], "/forwards/1/failed_count", 1);
+
+        set_outages(&mut testbed, &[0], &[]);
+        assert_read_reset(&server);
+        assert_eq!(
+            read_to_end(&testbed.accept(Service::Records).unwrap()),
+            b"request"
+        );
+    }
+}
+
+/// The numbers of received and sent segments.
+fn count_segments(socket: &TcpStream) -> [u32; 2] {
+    // SAFETY: every field is an integer, and the kernel writes at most `length` bytes.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (pointer, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as _);
+        let (level, option) = (libc::IPPROTO_TCP, libc::TCP_INFO);
+        assert_eq!(
+            libc::getsockopt(socket.as_raw_fd(), level, option, pointer, &raw mut length),
+            0
+        );
+        [info.tcpi_segs_in, info.tcpi_segs_out]
+    }
+}
+
+/// A relay has to treat both cases alike (journal/tcp-relay-states.md).
+#[test]
+fn without_a_forward_a_reused_port_is_indistinguishable_from_an_abort_after_a_keepalive_probe() {
+    for is_abort in [false, true] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let client = connect_from(SocketAddr::from(([127, 8, 0, 3], 0)), address);
+        let (relay, source) = listener.accept().unwrap();
+        write_request(&client);
+        assert_eq!(read_to_end(&relay), b"request");
+        // This sends the delayed ACK of the FIN.
+        SockRef::from(&relay).set_tcp_quickack(true).unwrap();
+        let [received_count, sent_count] = count_segments(&relay);
+        if is_abort {
+            enable_keepalive(&client);
+            wait_until("the probe's ACK", || count_segments(&relay)[1] > sent_count);
+            abort_socket(client);
+        } else {
+            close_and_expire_socket(client);
+        }
+        let _retry = connect_from(source, address);
+
+        let error = wait_for("a reset", || Ok(relay.take_error()?)).unwrap();
+        assert_eq!(error.kind(), ErrorKind::BrokenPipe);
+        assert_eq!(
+            count_segments(&relay),
+            [received_count + 2, sent_count + 1],
+            "is_abort {is_abort}"
+        );
+    }
+}
