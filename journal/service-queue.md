@@ -15,6 +15,8 @@ A model on real sockets, with 300 messages and a backlog of 5, lost these with 2
 Attempts belong to the queue and not to a stream, so a hung address delays nobody, and vehicles take turns as connections succeed. A fixed window was not built: a small one limits a healthy
 burst to a few connections in each RTT, and a large one leaves many first segments in exponential backoff. The window grows with each handshake and halves with each dropped SYN.
 
+On a loaded host, a thread returned its socket after that of the next attempt, and two successive connections reached the service in reverse order. Each attempt now waits until its predecessor has its socket.
+
 **Cost.** A connection's second segment and its FIN wait for one backend RTT and a poll, from 1 ms. The kernel has no event for an ACK that the relay could tell from a reset.
 
 **Limit.** A connection whose client sends nothing has no segment to repeat. If its handshake is dropped, a service that speaks first never sees it, as without a forward.

@@ -6,8 +6,8 @@ use std::os::fd::AsRawFd;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -106,6 +106,7 @@ impl ServiceDialer {
     async fn serve_queue(self, report_overload: impl Fn(bool)) {
         let (dispatcher, mut attempts) = (&*self.dispatcher, FuturesUnordered::new());
         let mut last_error = ErrorKind::AddrNotAvailable.into();
+        let mut latest_attempt = oneshot::channel::<()>().1;
         loop {
             let addresses = self.resolve_addresses().await.unwrap_or_else(|error| {
                 last_error = error;
@@ -132,7 +133,11 @@ impl ServiceDialer {
                     report_overload(true);
                 }
                 while let Some(address) = queue.start_attempt(now, &addresses) {
-                    attempts.push(self.run_attempt(address));
+                    // Threads return their sockets in any order. The service must get the streams
+                    // of successive connections in the order in which it has accepted them.
+                    let (sender, receiver) = oneshot::channel();
+                    let predecessor = std::mem::replace(&mut latest_attempt, receiver);
+                    attempts.push(self.run_attempt(address, predecessor.map(|_| drop(sender))));
                 }
             }
             tokio::select! {
@@ -144,9 +149,15 @@ impl ServiceDialer {
         }
     }
 
-    /// Gives its connection to the next waiter.
-    async fn run_attempt(&self, address: SocketAddr) -> io::Result<()> {
-        let connection = self.connect_socket("", Priority::Realtime, address).await;
+    /// Gives its connection to the next waiter. It awaits `predecessor` after it has sent its SYN.
+    async fn run_attempt(
+        &self,
+        address: SocketAddr,
+        predecessor: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let socket = self.start_connection("", Priority::Realtime, address).await;
+        predecessor.await;
+        let connection = async { self.wait_for_handshake(socket?, address).await }.await;
         let result = match connection {
             Ok(Some((_, rtt))) => AttemptResult::Connected { rtt },
             Ok(None) => AttemptResult::Dropped,
@@ -176,23 +187,34 @@ impl ServiceDialer {
         priority: Priority,
         address: SocketAddr,
     ) -> io::Result<std::net::TcpStream> {
-        let connection = self.connect_socket(vehicle_name, priority, address).await?;
+        let socket = self
+            .start_connection(vehicle_name, priority, address)
+            .await?;
+        let connection = self.wait_for_handshake(socket, address).await?;
         Ok(connection.ok_or(ErrorKind::TimedOut)?.0)
     }
 
-    /// Returns the connection and its RTT, or `None` if the SYN was dropped.
-    async fn connect_socket(
+    async fn start_connection(
         &self,
         vehicle_name: &str,
         priority: Priority,
         address: SocketAddr,
-    ) -> io::Result<Option<(std::net::TcpStream, Duration)>> {
+    ) -> io::Result<TcpStream> {
         let open = move |sources: &Sources| sources.start_tcp_connection(address);
         let socket = TcpStream::from_std(self.open_socket(vehicle_name, open).await?.into())?;
         check_priority(&socket, priority)?;
-        let start = Instant::now();
+        Ok(socket)
+    }
+
+    /// Returns the connection and its RTT, or `None` if the SYN was dropped. It does not yield if
+    /// the handshake is complete.
+    async fn wait_for_handshake(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+    ) -> io::Result<Option<(std::net::TcpStream, Duration)>> {
+        let (start, mut is_ready) = (Instant::now(), false);
         loop {
-            let is_ready = timeout(CHECK_INTERVAL, socket.writable()).await.is_ok();
             // The runtime of a busy process learns of a handshake later than the kernel.
             let info = read_tcp_info(socket.as_raw_fd()).ok();
             if is_ready || info.is_some_and(|info| info.tcpi_state != TCP_SYN_SENT) {
@@ -209,6 +231,7 @@ impl ServiceDialer {
             {
                 return Ok(None);
             }
+            is_ready = timeout(CHECK_INTERVAL, socket.writable()).await.is_ok();
         }
     }
 }
