@@ -25,6 +25,8 @@ use crate::relay::TrafficCounters;
 const TCP_CLOSE: u8 = 7;
 /// Every host accepts a segment of this length (RFC 9293 section 3.7.1).
 const DEFAULT_SEGMENT_LENGTH: usize = 536;
+/// Longer than a delayed ACK, before which a client may repeat its FIN as a tail loss probe.
+const FIRST_SEGMENT_CHECK_DELAY: Duration = Duration::from_millis(250);
 
 /// The connection to a client or a service. Only one task may wait for it.
 pub struct ProgramSocket {
@@ -152,6 +154,7 @@ impl ProgramSocket {
             // The socket is not registered for urgent data, so this interest is ready only at a FIN
             // or a reset. Unlike a read, it sees the FIN behind bytes that the stream cannot take.
             let _ = self.stream.ready(Interest::PRIORITY).await;
+            let mut delay = FIRST_SEGMENT_CHECK_DELAY;
             // The kernel has no event for a segment without data.
             while let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
                 let (now, segment_count) = (Instant::now(), info.tcpi_segs_in);
@@ -161,9 +164,10 @@ impl ProgramSocket {
                 }
                 // Boxed so that the task of an idle connection keeps no room for it.
                 let wait_for_error = || self.stream.ready(Interest::ERROR);
-                if (Box::pin(timeout(SEGMENT_CHECK_INTERVAL, wait_for_error())).await).is_ok() {
+                if (Box::pin(timeout(delay, wait_for_error())).await).is_ok() {
                     break;
                 }
+                delay = SEGMENT_CHECK_INTERVAL;
             }
         }
         let _ = self.stream.ready(Interest::ERROR).await;

@@ -150,3 +150,38 @@ fn a_complete_message_waits_for_a_gateway_for_longer_than_an_open_connection() {
         b"message"
     );
 }
+
+#[test]
+#[should_panic(expected = "complete messages were dropped")]
+fn known_issue_complete_messages_wait_for_a_service_that_stops_accepting() {
+    let mut testbed = create_clean_testbed(1, 1, 1);
+    let forward = add_extra_forward(&mut testbed);
+    let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
+    SockRef::from(&listener).listen(1).unwrap();
+    SockRef::from(&listener)
+        .set_read_timeout(Some(WAIT_TIMEOUT))
+        .unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let service = toml! {
+        [[services]]
+        name = "extra"
+        tcp = address
+    };
+    testbed.gateways[0].merge_config(service).unwrap();
+    testbed.start().unwrap();
+    for _ in 0..20 {
+        connect(forward).write_all(b"message").unwrap();
+    }
+    std::thread::sleep(Duration::from_secs(20));
+
+    let status = get_status(&testbed.agents[0]);
+    let forward_status = status["forwards"].as_array().unwrap().last().unwrap();
+    assert_eq!(
+        forward_status["dropped_message_count"], 0,
+        "complete messages were dropped"
+    );
+    for _ in 0..20 {
+        let (server, _) = retry_interrupted(|| listener.accept()).unwrap();
+        assert_eq!(read_to_end(&server), b"message");
+    }
+}

@@ -4,8 +4,9 @@ use std::thread::sleep;
 
 use trenza_emulator::Direction;
 
-use super::aborts::start_testbed;
+use super::aborts::{abort_socket, start_testbed};
 use super::*;
+use crate::pauses::{pause_node, write_request};
 use crate::support::set_outages;
 
 /// The service responds in an outage, which ends `remaining_outage` after its close.
@@ -40,4 +41,21 @@ fn known_issue_a_response_precedes_its_reset_after_a_long_stall() {
 #[should_panic(expected = "the response was dropped")]
 fn known_issue_a_response_precedes_the_reset_of_a_late_close() {
     assert_response_precedes_reset(Duration::from_millis(1200), Duration::from_millis(800));
+}
+
+#[test]
+fn a_half_closed_response_precedes_its_reset_after_a_short_pause() {
+    for has_connector in [false, true] {
+        let testbed = start_testbed(has_connector);
+        let node = testbed.connectors.first().unwrap_or(&testbed.gateways[0]);
+        let open = testbed.connect(0, Service::Records).unwrap();
+        assert_delivery(&open.client, &open.server);
+        pause_node(node);
+        write_request(&open.server);
+        abort_socket(open.server);
+        sleep(Duration::from_millis(50));
+
+        node.send_signal(Signal::CONT).unwrap();
+        assert_eq!(read_to_end(&open.client), b"request");
+    }
 }

@@ -22,9 +22,8 @@ fn enable_keepalive(client: &TcpStream) {
     SockRef::from(client).set_tcp_keepalive(&keepalive).unwrap();
 }
 
-#[test]
-fn only_the_retry_arrives() {
-    for (has_connector, has_keepalive) in [(false, false), (false, true), (true, true)] {
+fn assert_only_retry_arrives(has_keepalive: bool, wait_for_abort: impl Fn(&TcpStream)) {
+    for has_connector in [false, true] {
         let mut testbed = start_testbed(has_connector);
         let open = testbed.connect(0, Service::Records).unwrap();
         let forward = open.client.peer_addr().unwrap();
@@ -37,20 +36,45 @@ fn only_the_retry_arrives() {
         if has_keepalive {
             enable_keepalive(&client);
         }
-        // The probe is in doubt for up to 2 s.
-        sleep(Duration::from_secs(6));
+        wait_for_abort(&client);
         abort_socket(client);
         client = connect_from(source, forward);
         write_request(&client);
-        wait_for_status(&testbed.agents[0], "/forwards/1/failed_count", 1);
+        wait_for_status(&testbed.agents[0], "/forwards/1/opened_count", 3);
+        // An abort after a shutdown takes up to 4 s.
+        sleep(Duration::from_secs(4));
 
         set_outages(&mut testbed, &[0], &[]);
-        assert_read_reset(&server);
+        let result = retry_interrupted(|| server.peek(&mut [0])).map_err(|error| error.kind());
+        assert!(result.is_err(), "the aborted request has arrived");
+        assert_eq!(result, Err(ErrorKind::ConnectionReset));
         assert_eq!(
             read_to_end(&testbed.accept(Service::Records).unwrap()),
             b"request"
         );
     }
+}
+
+#[test]
+fn only_the_retry_arrives() {
+    assert_only_retry_arrives(false, |_| sleep(Duration::from_secs(2)));
+}
+
+#[test]
+fn only_the_retry_arrives_seconds_after_a_keepalive_probe() {
+    assert_only_retry_arrives(true, |_| sleep(Duration::from_secs(6)));
+}
+
+#[test]
+#[should_panic(expected = "the aborted request has arrived")]
+fn known_issue_only_the_retry_arrives_directly_after_a_keepalive_probe() {
+    assert_only_retry_arrives(true, |client| {
+        sleep(Duration::from_millis(700));
+        let sent_count = count_segments(client)[1];
+        // This restarts the timer, in case the first probe has left already.
+        enable_keepalive(client);
+        wait_until("a probe", || count_segments(client)[1] > sent_count);
+    });
 }
 
 /// The numbers of received and sent segments.
