@@ -13,6 +13,7 @@ ENTRIES = [
     create_regression("udp.check_udp_ports_without_writable_storage"),
     create_regression("udp.check_udp_share_of_busy_vehicle"),
     create_regression("udp.check_udp_reply_from_another_port"),
+    create_regression("udp.check_udp_late_datagram_of_another_service"),
     create_regression("udp.check_udp_reply_from_link_local_address"),
     create_regression("forwarding.check_udp_flow_on_silent_address"),
 ]

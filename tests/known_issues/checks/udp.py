@@ -253,3 +253,18 @@ def check_udp_reply_from_link_local_address(has_trigger: bool) -> None:
     [address] = receive_requests(testbed, 1, 30)
     testbed.listeners[SERVICE].sendto(b"reply", address)
     assert select.select([source], [], [], 20)[0], "no reply has arrived"
+
+
+def check_udp_late_datagram_of_another_service(has_trigger: bool) -> None:
+    """A datagram of another service on the same host counts as no drop of the flow's service."""
+    other_service = Service(7001, protocol="udp")
+    testbed = Testbed([SERVICE, other_service])
+    [source] = send_requests(testbed.start_agent(), 1)
+    [address] = receive_requests(testbed, 1, 30)
+    if has_trigger:
+        testbed.listeners[other_service].sendto(b"late", address)
+    testbed.listeners[SERVICE].sendto(b"reply", address)
+    source.settimeout(30)
+    assert source.recv(100) == b"reply"
+    status = testbed.gateways[0].get_status()["services"][0]
+    assert status["dropped_datagram_count"] == 0, status

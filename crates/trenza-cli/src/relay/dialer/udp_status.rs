@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::ServiceDialer;
+use crate::relay::TrafficCounters;
 
 /// The utilization of the source ports from which the status warns. Flows are refused at 1.
 const WARNING_UTILIZATION: f64 = 0.5;
@@ -56,11 +57,17 @@ impl FaultRecord {
 
 impl ServiceDialer {
     /// Records a datagram that `sender` has sent to a flow whose service is at `service`.
-    pub fn record_foreign_reply(&self, service: SocketAddr, sender: SocketAddr) {
+    pub fn record_foreign_reply(
+        &self,
+        service: SocketAddr,
+        sender: SocketAddr,
+        counters: &TrafficCounters,
+    ) {
         // Another service may still send to an earlier flow that had this source port.
         if self.sources.udp.is_service_port(sender.port()) {
             return;
         }
+        counters.record_dropped_datagrams(1);
         self.sources.foreign_replies.record_fault(|| {
             format!(
                 "dropped a reply from {sender}, which is another port than that of the UDP service \

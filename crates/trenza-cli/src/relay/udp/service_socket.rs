@@ -106,8 +106,8 @@ impl ServiceSocket {
                     // It has arrived before the socket was connected.
                 }
                 Some((_, Peer { remote, .. })) if remote.port() != current.address.port() => {
-                    counters.record_dropped_datagrams(1);
-                    self.dialer.record_foreign_reply(current.address, remote);
+                    self.dialer
+                        .record_foreign_reply(current.address, remote, counters);
                 }
                 Some((payload, _)) => {
                     let mut history = current.history.lock().unwrap();
