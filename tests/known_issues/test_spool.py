@@ -1,10 +1,11 @@
 """Open bugs and regression checks of the spool."""
 
 import pytest
-from entries import create_check, run_entry
+from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
+    create_regression("spool.check_retained_file_on_read_only_disk"),
     create_check("uploads.check_memory_with_large_backlog", "the program and its records of files have grown"),
 ]
 # fmt: on

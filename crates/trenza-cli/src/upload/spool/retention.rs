@@ -18,7 +18,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use rustix::fs::fstatvfs;
+use rustix::fs::{Access, access, fstatvfs};
+use rustix::io::Errno;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep_until, timeout_at};
 use tracing::{info, warn};
@@ -355,6 +356,9 @@ fn open_file(
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         result => result?,
     };
+    // No result of a check could be applied, so each retry would hash the file for nothing.
+    let is_read_only = access(entry.directory.join("."), Access::WRITE_OK) == Err(Errno::ROFS);
+    ensure!(!is_read_only, io::Error::from(Errno::ROFS));
     let source = match metadata.is_file() {
         true => entry.directory.open_source(&entry.name),
         // A producer has replaced the file just before its rename.
