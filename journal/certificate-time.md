@@ -22,6 +22,10 @@ counts as evidence, since the authority signed it. The gateway's time travels in
 only from a handshake that the gateway has accepted, and only up to the expiry of the gateway's certificate. Without that limit, a gateway that is years ahead
 would make its own certificate expire at the vehicle, and no later confirmation could arrive.
 
+The `thisUpdate` of a revocation list from a known authority raises that bound. Without it, a vehicle at 1999 accepted a certificate that had expired
+270 days before its own list. It does not decide whether the system clock is plausible: one list from an authority whose clock was ahead would then lock out
+the whole fleet. A time after the own certificate's expiry is ignored. One between the gateway's expiry and that still locks out a vehicle until its clock is set.
+
 A step is held back for 30 s against the monotonic clock, in every program: a gateway's step would close a whole node's connections.
 Only the async library sends the parameter, so simulated packets keep their sizes.
 

@@ -1,6 +1,7 @@
 //! Wrong clocks, and certificates that expire or are refused. libfaketime sets a process's clock.
 
 mod expiry;
+mod signed_times;
 mod wrong_clocks;
 
 use std::fs;

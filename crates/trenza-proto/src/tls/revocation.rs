@@ -27,7 +27,7 @@ pub(crate) struct RevocationList {
     issuer_key_id: Option<Vec<u8>>,
     distribution_point: Option<Vec<u8>>,
     number: Option<BigUint>,
-    this_update: ASN1Time,
+    pub(super) this_update: ASN1Time,
     next_update: Option<ASN1Time>,
     /// For each serial number, whether the revocation is only a hold.
     entries: HashMap<Vec<u8>, bool>,

@@ -1,6 +1,7 @@
 //! Verification of a peer's chain, also outside a handshake.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::verify_server_name;
@@ -125,6 +126,16 @@ impl PeerVerifier {
         self.clock
             .current_time()
             .ok_or(Error::FailedToGetCurrentTime)
+    }
+
+    /// The `thisUpdate` of each revocation list that a known authority has signed.
+    pub fn list_signed_times(&self) -> impl Iterator<Item = UnixTime> {
+        (self
+            .revocation_lists
+            .iter()
+            .filter(|list| list.has_known_issuer()))
+        .filter_map(|list| list.this_update.timestamp().try_into().ok())
+        .map(|time_s| UnixTime::since_unix_epoch(Duration::from_secs(time_s)))
     }
 
     /// The current time, if a context vouches for it.

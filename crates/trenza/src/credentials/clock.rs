@@ -52,6 +52,9 @@ struct Estimator {
     /// The validity period of the endpoint's own certificate.
     not_before: Duration,
     not_after: Duration,
+    /// The latest `thisUpdate` of a revocation list. It never makes the system clock implausible, because
+    /// the authority's clock may have been ahead.
+    signed_time: Duration,
 }
 
 #[derive(Debug, PartialEq)]
@@ -86,6 +89,17 @@ impl Clock {
         let mut estimator = self.estimator.lock();
         estimator.not_before = Duration::from_secs(not_before.as_secs());
         estimator.not_after = Duration::from_secs(not_after.as_secs());
+    }
+
+    /// Takes the `times` at which authorities have signed. One after the own certificate's expiry is wrong,
+    /// or else no peer accepts that certificate anyway.
+    pub fn set_signed_times(&self, times: impl Iterator<Item = UnixTime>) {
+        let mut estimator = self.estimator.lock();
+        let times = times.map(|time| Duration::from_secs(time.as_secs()));
+        estimator.signed_time = times
+            .filter(|time| *time <= estimator.not_after)
+            .max()
+            .unwrap_or_default();
     }
 
     pub fn now(&self) -> UnixTime {
@@ -177,8 +191,10 @@ impl Estimator {
         match self.confirmed_epoch {
             // Whoever has an expired key gains nothing against a vehicle whose clock is right.
             _ if (self.not_before..=self.not_after).contains(&system_time) => system_time,
-            Some(epoch) if uptime < self.connected_uptime + LOCKOUT_DURATION => epoch + uptime,
-            _ => self.not_before,
+            Some(epoch) if uptime < self.connected_uptime + LOCKOUT_DURATION => {
+                (epoch + uptime).max(self.signed_time)
+            }
+            _ => self.not_before.max(self.signed_time),
         }
     }
 
@@ -203,7 +219,7 @@ impl Estimator {
         }
         match is_plausible(time) {
             true => Estimate::System(time.max(floor)),
-            false => Estimate::LowerBound(floor),
+            false => Estimate::LowerBound(floor.max(self.signed_time)),
         }
     }
 }

@@ -82,6 +82,10 @@ impl CredentialReloader {
         state_directory: Option<&Path>,
     ) -> Result<Arc<Self>, EndpointError> {
         let verifier = settings.build_verifier(&credentials)?;
+        settings
+            .monitor
+            .clock
+            .set_signed_times(verifier.list_signed_times());
         for worker in workers {
             worker.lock().0.endpoint.take_presented_identities();
         }
@@ -312,7 +316,9 @@ impl CredentialReloader {
         state.verified.clear();
         self.credentials.send_replace(credentials.clone());
         state.identity = PeerIdentity::new(credentials.certificates.clone());
-        self.settings.monitor.clock.set_identity(&state.identity);
+        let clock = &self.settings.monitor.clock;
+        clock.set_identity(&state.identity);
+        clock.set_signed_times(self.verifier.borrow().list_signed_times());
         Ok(())
     }
 
