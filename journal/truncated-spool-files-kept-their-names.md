@@ -45,3 +45,14 @@ No open reaches the disk before the journal's commit, so the argument holds.
 
 A later attempt confirmed the argument on ext4: a second after an append of 1 MiB, the disk's image had the same hash as before it. One thing does change that. With `chattr +S` on each logged file, the append reached the disk at once.
 But it ran at 2 MB/s instead of 182, which could stall a recorder, and only a file's owner may set the flag, which the packaged agent is not. It was rejected. With coverage, the agent would have saved that same version under that name before the reopening.
+
+## Overwrites in place
+
+The argument above misses a write that reaches the disk without its metadata. After an overwrite and `fdatasync` on ext4 or XFS, a power loss left new data under the logged size and mtime,
+and a file that was half old and half new kept its name. Records now have a CRC-32; the damage is accidental, so it needs no cryptographic hash.
+
+| Option | Decision, by reasoning and without measurements |
+| --- | --- |
+| Read each file before its record | Only up to 1 MiB. A recording would delay every other record, so it is read later, without the log's lock |
+| Compare while the log is opened | No: `sync-spool` has 3 s at boot, and must log the new power cycle first. The log notes which checksums are unverified, and they are compared in the background or before the upload |
+| Mark a file that changes before its comparison, or has no checksum | No: that marks complete files after clean reboots and upgrades. This window stays open |

@@ -222,7 +222,7 @@ impl SourceFile {
         spawn_blocking(move || source.read_chunk_blocking(offset)).await?
     }
 
-    fn read_chunk_blocking(&self, offset: u64) -> Result<Vec<u8>> {
+    pub fn read_chunk_blocking(&self, offset: u64) -> Result<Vec<u8>> {
         let mut chunk = vec![0; CHUNK_LENGTH.min(self.fingerprint.size - offset) as usize];
         let result = self.file.read_exact_at(&mut chunk, offset);
         self.ensure_unchanged()?;

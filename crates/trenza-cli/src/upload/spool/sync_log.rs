@@ -4,6 +4,7 @@
 //! Invariant: a file keeps its name only if it was synced without a writer, and no power loss can have
 //! come between its writes and that sync.
 
+mod checksums;
 mod log_file;
 mod records;
 mod summary;
@@ -14,15 +15,17 @@ use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use rustix::fs::syncfs;
 use tracing::warn;
 
+use self::checksums::{Checksum, MAX_INLINE_SIZE};
+pub use self::checksums::{process_pending_checksums, verify_checksum};
 use self::log_file::{LOG_NAME, Line, LogFile, TEMPORARY_LOG_NAME, read_log};
 pub use self::records::Integrity;
-use self::records::{FileRecord, Marks};
+use self::records::{FileRecord, LoggedFile, Marks};
 use self::summary::{MarkState, Summary};
 use super::directory::{Directory, FileState, Listing};
 use super::power_cycle::PowerCycleId;
@@ -42,7 +45,9 @@ pub struct SyncLog {
     spool_path: String,
     cycle_id: PowerCycleId,
     /// Boxed, so that the growth of the table copies little.
-    complete_files: HashMap<String, Box<FileState>>,
+    complete_files: HashMap<String, Box<LoggedFile>>,
+    /// The names of the files that [`process_pending_checksums`] has yet to read.
+    pending_checksums: HashSet<String>,
     marks: Marks,
     has_unlogged_marks: bool,
     failed_sync_count: usize,
@@ -83,11 +88,21 @@ impl SyncLog {
         let content = content.unwrap_or_default();
         let withdrawn_files = select_removed_files(content.withdrawn_files, &directory)?;
         let (mut complete_files, mut marks) = (HashMap::new(), Marks::default());
+        let mut pending_checksums = HashSet::new();
         for (name, state) in list_all_files(&directory)? {
             let file = FileRecord::new(name, state);
             let record = content.complete_files.get(&file.name);
             match state.filter(|state| record.is_some_and(|record| record.describes(state))) {
-                Some(state) => drop(complete_files.insert(file.name, Box::new(state))),
+                Some(state) => {
+                    let mut checksum = record.and_then(|record| record.checksum);
+                    if let Some(checksum) = &mut checksum {
+                        checksum.is_verified &= has_all_marks;
+                    }
+                    if checksum.is_none_or(|checksum| !checksum.is_verified) {
+                        pending_checksums.insert(file.name.clone());
+                    }
+                    complete_files.insert(file.name, Box::new(LoggedFile { state, checksum }));
+                }
                 None if content.marks.matches(&file) => marks.insert(file),
                 None if !has_all_marks && !withdrawn_files.contains(&file) => marks.insert(file),
                 None => {}
@@ -101,6 +116,7 @@ impl SyncLog {
             spool_path,
             cycle_id,
             complete_files,
+            pending_checksums,
             has_unlogged_marks: !marks.is_empty(),
             marks,
             failed_sync_count: 0,
@@ -117,7 +133,7 @@ impl SyncLog {
     }
 
     /// Returns `Complete` or `PossiblyTruncated`, and syncs `source` first if it has no record.
-    /// Fails with [`FileChanged`] if its producer has not finished.
+    /// Fails with [`FileChanged`] if its producer has not finished. [`verify_checksum`] must precede it.
     pub fn determine_integrity(&mut self, source: &SourceFile) -> Result<Integrity> {
         let name = &source.name;
         source.ensure_finished().inspect_err(|error| {
@@ -159,14 +175,14 @@ impl SyncLog {
     /// Whether `name` is logged in another state than `state`, and so needs [`Self::sync_files`] even
     /// while its upload waits for coverage.
     pub fn has_other_version(&self, name: &OsStr, state: Option<FileState>) -> bool {
-        let logged_state = name.to_str().and_then(|name| self.complete_files.get(name));
-        (logged_state.zip(state)).is_some_and(|(logged_state, state)| **logged_state != state)
+        let file = name.to_str().and_then(|name| self.complete_files.get(name));
+        (file.zip(state)).is_some_and(|(file, state)| file.state != state)
     }
 
     fn find_changed_files(&self, names: impl IntoIterator<Item: AsRef<OsStr>>) -> Vec<String> {
         let find_changed = |name: &OsStr| {
-            let (name, state) = self.complete_files.get_key_value(name.to_str()?)?;
-            (self.directory.read_state(name)? != **state).then(|| name.clone())
+            let (name, file) = self.complete_files.get_key_value(name.to_str()?)?;
+            (self.directory.read_state(name)? != file.state).then(|| name.clone())
         };
         let names = names.into_iter();
         names
@@ -197,7 +213,7 @@ impl SyncLog {
     }
 
     /// Like [`Self::sync_files`], for every file including hidden and temporary ones.
-    pub fn sync_all_files(&mut self) -> Result<()> {
+    pub fn sync_all_files(mut self) -> Result<()> {
         // The new power cycle is logged first, since a boot may not wait for the syncs.
         let _ = self.flush();
         restore_removed_files(&self.directory)?;
@@ -205,6 +221,9 @@ impl SyncLog {
         self.sync_files(files.iter().map(|(name, _)| name));
         self.flush()?;
         let count = self.failed_sync_count;
+        let log = Mutex::new(self);
+        process_pending_checksums(&log);
+        log.lock().unwrap().flush()?;
         ensure!(
             count == 0,
             "the sync of {count} files failed, so they are marked as truncated"
@@ -240,13 +259,13 @@ impl SyncLog {
 
     /// Ignores the ctime, which the log does not store.
     fn is_complete(&self, name: &str, state: Option<FileState>) -> bool {
-        let logged_state = self.complete_files.get(name).map(|state| **state);
+        let logged_state = self.complete_files.get(name).map(|file| file.state);
         state.is_some() && FileRecord::new(name, logged_state) == FileRecord::new(name, state)
     }
 
     fn withdraw_records(&mut self, names: impl IntoIterator<Item = String>) {
         let withdraw = |name| {
-            let state = *self.complete_files.remove(&name)?;
+            let state = self.complete_files.remove(&name)?.state;
             Some((FileRecord::new(name, Some(state)), Integrity::Withdrawn))
         };
         let lines: Vec<_> = names.into_iter().filter_map(withdraw).collect();
@@ -280,8 +299,17 @@ impl SyncLog {
                 self.failed_sync_count += 1;
             // After the sync, because inotify reports a close just before the kernel completes it.
             } else if new_state == Some(state) && source.ensure_finished().is_ok() {
-                self.complete_files.insert(name, Box::new(state));
-                lines.push((file, Integrity::Complete));
+                let is_small = state.fingerprint.size <= MAX_INLINE_SIZE;
+                let checksum = is_small.then(|| Checksum::compute(&source).ok()).flatten();
+                if checksum.is_none() {
+                    self.pending_checksums.insert(name.clone());
+                }
+                let file = Box::new(LoggedFile { state, checksum });
+                lines.push((
+                    FileRecord::from_logged_file(&name, &file),
+                    Integrity::Complete,
+                ));
+                self.complete_files.insert(name, file);
             }
         }
         // A failure can lose the entry, but the record is true of any file that matches it.
@@ -317,8 +345,12 @@ impl SyncLog {
             let result = self.directory.join(name).symlink_metadata();
             !result.is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
         });
-        let complete_lines = (self.complete_files.iter())
-            .map(|(name, state)| (FileRecord::new(name, Some(**state)), Integrity::Complete));
+        let complete_lines = (self.complete_files.iter()).map(|(name, file)| {
+            (
+                FileRecord::from_logged_file(name, file),
+                Integrity::Complete,
+            )
+        });
         let mark_lines = (self.marks.get_records().iter())
             .map(|record| (record.clone(), Integrity::PossiblyTruncated));
         let lines = complete_lines.chain(mark_lines);

@@ -19,7 +19,7 @@ use super::entries::{Entries, EntryState};
 use super::recovery::restore_removed_files;
 use super::restored_name::read_original_name;
 use super::retention::Retention;
-use super::sync_log::{Integrity, SyncLog};
+use super::sync_log::{Integrity, SyncLog, process_pending_checksums, verify_checksum};
 use super::watcher::Watcher;
 use super::{SCAN_INTERVAL, Settings};
 use crate::upload::PART_LENGTH;
@@ -123,6 +123,7 @@ impl Uploader {
     pub async fn run_scan_loop(self: &Arc<Self>) {
         let (slots, mut uploads) = (UploadSlots::default(), JoinSet::new());
         uploads.spawn(Arc::clone(&self.retention).run_check_loop());
+        uploads.spawn(Arc::clone(self).run_checksum_loop());
         while self.directory.is_at(&self.settings.path) {
             let uploader = Arc::clone(self);
             let scan = spawn_blocking(move || uploader.scan()).await;
@@ -165,6 +166,14 @@ impl Uploader {
             sleep_until(next_scan).await;
         }
         uploads.shutdown().await;
+    }
+
+    async fn run_checksum_loop(self: Arc<Self>) {
+        loop {
+            let log = Arc::clone(&self.sync_log);
+            let _ = spawn_blocking(move || process_pending_checksums(&log)).await;
+            sleep(SCAN_INTERVAL).await;
+        }
     }
 
     /// Updates the entries, and returns the files that are ready with their sizes, oldest first.
@@ -227,6 +236,7 @@ impl Uploader {
         let source = self.directory.open_source(name)?;
         let fingerprint = self.entries.get_fingerprint(name);
         ensure!(fingerprint == Some(source.fingerprint), FileChanged);
+        verify_checksum(&self.sync_log, &source)?;
         let integrity = self.sync_log.lock().unwrap().determine_integrity(&source)?;
         Ok(OpenedFile {
             original_name: read_original_name(&self.directory, &source.name),

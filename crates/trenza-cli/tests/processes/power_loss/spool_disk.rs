@@ -385,3 +385,23 @@ fn a_file_that_is_reopened_without_the_agent_is_marked_or_whole() {
         assert!(testbed.get_upload_path(0, name).exists());
     }
 }
+
+/// `fdatasync` writes the data, but not the new mtime.
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_file_that_is_overwritten_without_the_agent_is_marked() {
+    let (mut testbed, mount) = start_spool_testbed();
+    run_script(&mount.directory, "printf closed > recording");
+    wait_for_status(&testbed.agents[0], "/uploads/active_count", 1);
+    testbed.agents[0].kill();
+    let script = "printf CLO | dd of=recording conv=notrunc,fdatasync";
+    run_script(&mount.directory, script);
+    let _mount = mount.cut_power();
+    testbed.start().unwrap();
+    wait_for_saved_files(&testbed, &["CLOsed"]);
+    assert!(
+        testbed
+            .get_upload_path(0, "recording.possibly-truncated")
+            .exists()
+    );
+}

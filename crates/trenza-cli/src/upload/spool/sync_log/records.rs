@@ -5,8 +5,15 @@ use std::ffi::OsStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::checksums::Checksum;
 use crate::upload::source::Fingerprint;
 use crate::upload::spool::directory::{BirthTime, FileState};
+
+/// A file that is logged as complete.
+pub struct LoggedFile {
+    pub state: FileState,
+    pub checksum: Option<Checksum>,
+}
 
 /// One version of a file. Part of the stored format.
 #[derive(Clone, Deserialize, Eq, Hash, PartialEq, Serialize)]
@@ -18,6 +25,9 @@ pub struct FileRecord {
     /// Also `None` in the logs of earlier releases.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     created: Option<BirthTime>,
+    /// Only in the record of a complete file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<Checksum>,
 }
 
 impl FileRecord {
@@ -26,6 +36,14 @@ impl FileRecord {
             name: name.as_ref().to_string_lossy().into(),
             fingerprint: state.map(|state| state.fingerprint),
             created: state.and_then(|state| state.birth_time),
+            checksum: None,
+        }
+    }
+
+    pub fn from_logged_file(name: &str, file: &LoggedFile) -> Self {
+        Self {
+            checksum: file.checksum,
+            ..Self::new(name, Some(file.state))
         }
     }
 

@@ -183,8 +183,13 @@ fn records_of_removed_files_do_not_accumulate() {
     let state = log.directory.read_state(LOG_NAME).unwrap();
     for (indexes, expected_line_count) in [(0..1000, 1001), (1000..2000, 1)] {
         let create_line = |index: usize| {
-            log.complete_files
-                .insert(index.to_string(), Box::new(state));
+            log.complete_files.insert(
+                index.to_string(),
+                Box::new(LoggedFile {
+                    state,
+                    checksum: None,
+                }),
+            );
             let record = FileRecord::new(index.to_string(), Some(state));
             (record, Integrity::Complete)
         };
@@ -243,4 +248,56 @@ fn the_logs_of_earlier_releases_keep_the_names_of_complete_files() {
         let marks = ["logged", "saved", "reopened", "marked"].map(|name| is_marked(&mut log, name));
         assert_eq!(marks, [false, false, true, true]);
     }
+}
+
+/// Logs a file of `size` bytes, and overwrites its first byte with `first_byte` before a power loss.
+fn overwrite_logged_file(size: u64, first_byte: u8) -> Fixture {
+    let fixture = Fixture::create();
+    let mut log = fixture.open_log();
+    fs::write(fixture.join("file"), vec![0; size as usize]).unwrap();
+    assert!(!is_marked(&mut log, "file"));
+    let log = Mutex::new(log);
+    process_pending_checksums(&log);
+    let mut file = File::options()
+        .write(true)
+        .open(fixture.join("file"))
+        .unwrap();
+    let time = file.metadata().unwrap().modified().unwrap();
+    file.write_all(&[first_byte]).unwrap();
+    file.set_modified(time).unwrap();
+    fixture.simulate_reboot();
+    fixture
+}
+
+#[test]
+fn an_overwritten_file_is_marked_even_after_a_restart_before_its_verification() {
+    for (size, first_byte) in [
+        (1, 0),
+        (1, 1),
+        (MAX_INLINE_SIZE + 1, 0),
+        (MAX_INLINE_SIZE + 1, 1),
+    ] {
+        let fixture = overwrite_logged_file(size, first_byte);
+        fixture.open_log();
+        let log = fixture.open_log();
+        let source = log.directory.open_source("file").unwrap();
+        let log = Mutex::new(log);
+        crate::testbed::wait_for("the verification", || {
+            Ok(verify_checksum(&log, &source).ok())
+        })
+        .unwrap();
+        assert_eq!(is_marked(&mut fixture.open_log(), "file"), first_byte == 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the overwritten file has no mark")]
+fn an_overwritten_file_that_is_renamed_before_its_verification_is_marked() {
+    let fixture = overwrite_logged_file(1, 1);
+    let mut log = fixture.open_log();
+    fs::rename(fixture.join("file"), fixture.join("renamed")).unwrap();
+    assert!(
+        is_marked(&mut log, "renamed"),
+        "the overwritten file has no mark"
+    );
 }
