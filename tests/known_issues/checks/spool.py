@@ -7,21 +7,37 @@ from flows import wait_until
 from testbed import Testbed, require_condition, run_shell
 
 
-def check_retained_file_on_read_only_disk(has_trigger: bool) -> None:
-    """An expired file is not hashed repeatedly on a read-only disk, and is deleted once that is writable."""
+def verify_undeletable_file(
+    has_trigger: bool, fault_command: str, repair_command: str
+) -> None:
+    """An expired file is not hashed repeatedly after `fault_command`, and is deleted after `repair_command`."""
     agent, size = Testbed([]).create_agent(), 16 << 20
     path = Path("agent-0.spool/video")
-    run_shell("mount -t tmpfs -o size=1g disk agent-0.spool")
+    run_shell(
+        "truncate -s 300M image; mkfs.ext4 -q image; mount -o loop image agent-0.spool"
+    )
     agent.start_process()
     path.write_bytes(bytes(size))
     require_condition(lambda: not path.exists(), "receipt")
     agent.stop_process()
     if has_trigger:
-        run_shell("mount -o remount,ro agent-0.spool")
+        run_shell(fault_command)
     agent.config["spool_retention_s"] = 0
     agent.start_process()
     time.sleep(25)
     byte_count = int(Path(f"/proc/{agent.process.pid}/io").read_text().split()[1])
     assert byte_count < 2 * size, f"the agent has read {byte_count} bytes"
-    run_shell("mount -o remount,rw agent-0.spool")
+    run_shell(repair_command)
     assert wait_until(lambda: not any(path.parent.glob(".trenza-sent/*")), 60)
+
+
+def check_retained_file_on_read_only_disk(has_trigger: bool) -> None:
+    """An expired file on a read-only disk is not hashed repeatedly."""
+    command = "mount -o remount,{} agent-0.spool"
+    verify_undeletable_file(has_trigger, command.format("ro"), command.format("rw"))
+
+
+def check_retained_file_in_immutable_directory(has_trigger: bool) -> None:
+    """An expired file that the agent may not delete is not hashed repeatedly."""
+    command = "chattr {} agent-0.spool/.trenza-sent"
+    verify_undeletable_file(has_trigger, command.format("+i"), command.format("-i"))

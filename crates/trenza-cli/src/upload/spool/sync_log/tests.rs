@@ -258,6 +258,11 @@ fn overwrite_logged_file(size: u64, first_byte: u8) -> Fixture {
     assert!(!is_marked(&mut log, "file"));
     let log = Mutex::new(log);
     process_pending_checksums(&log);
+    overwrite_before_power_loss(&fixture, first_byte);
+    fixture
+}
+
+fn overwrite_before_power_loss(fixture: &Fixture, first_byte: u8) {
     let mut file = File::options()
         .write(true)
         .open(fixture.join("file"))
@@ -266,7 +271,6 @@ fn overwrite_logged_file(size: u64, first_byte: u8) -> Fixture {
     file.write_all(&[first_byte]).unwrap();
     file.set_modified(time).unwrap();
     fixture.simulate_reboot();
-    fixture
 }
 
 #[test]
@@ -298,6 +302,20 @@ fn an_overwritten_file_that_is_renamed_before_its_verification_is_marked() {
     fs::rename(fixture.join("file"), fixture.join("renamed")).unwrap();
     assert!(
         is_marked(&mut log, "renamed"),
+        "the overwritten file has no mark"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the overwritten file has no mark")]
+fn a_large_file_that_is_overwritten_before_its_checksum_is_marked() {
+    let fixture = Fixture::create();
+    fs::write(fixture.join("file"), vec![0; MAX_INLINE_SIZE as usize + 1]).unwrap();
+    assert!(!is_marked(&mut fixture.open_log(), "file"));
+    overwrite_before_power_loss(&fixture, 1);
+    fixture.open_log().sync_all_files().unwrap();
+    assert!(
+        is_marked(&mut fixture.open_log(), "file"),
         "the overwritten file has no mark"
     );
 }
