@@ -268,3 +268,26 @@ def check_udp_late_datagram_of_another_service(has_trigger: bool) -> None:
     assert source.recv(100) == b"reply"
     status = testbed.gateways[0].get_status()["services"][0]
     assert status["dropped_datagram_count"] == 0, status
+
+
+def check_udp_ports_after_reboot_without_records(has_trigger: bool) -> None:
+    """Ports stay their vehicle's across a reboot, although the state directory was full."""
+    pool = SmallPool(4)
+    run_shell("mkdir gateway-0.state; mount -t tmpfs -o size=1m disk gateway-0.state")
+    pool.gateways[0].start_process()
+    pool.gateways[0].stop_process()
+    if has_trigger:
+        Path("gateway-0.state/udp-ports").unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            Path("gateway-0.state/filler").write_bytes(bytes(2 << 20))
+    pool.gateways[0].start_process()
+    addresses = pool.open_flows(0, 0, 4)
+    if len(addresses) != 4:
+        raise SetupError("the first vehicle's flows have not reached the service")
+    if not has_trigger:
+        pool.wait_for_records(0, addresses)
+    pool.gateways[0].stop_process()
+    pool.stop_vehicle(0, signal.SIGKILL)
+    simulate_reboot()
+    pool.gateways[0].start_process()
+    assert not pool.open_flows(1, 0, 4), "another vehicle got a port after the reboot"
