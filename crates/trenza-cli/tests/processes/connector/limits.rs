@@ -42,6 +42,17 @@ fn a_connection_beyond_the_limit_is_reset_and_another_class_connects() {
     let excess = dial();
     excess.set_read_timeout(timeout).unwrap();
     assert_read_reset(&excess);
+    // The pause makes the close precede the refusal.
+    let agent = &testbed.agents[0];
+    crate::pauses::pause_node(agent);
+    dial().write_all(b"message").unwrap();
+    agent.send_signal(rustix::process::Signal::CONT).unwrap();
+    let index = get_status(agent)["forwards"].as_array().unwrap().len() - 1;
+    wait_for_status(
+        agent,
+        &format!("/forwards/{index}/dropped_message_count"),
+        1,
+    );
     testbed.connect(0, Service::Monitor).unwrap();
 }
 
