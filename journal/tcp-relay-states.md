@@ -19,3 +19,6 @@ The service must still learn that its client has gone, but a plain reset would d
 
 **Cost.** This reverses [an earlier choice](response-before-a-reset.md). A response or a half-closed request that is aborted within 1 s, on a connection with input, arrives if a link returns
 within 3 s. The relay's socket is the same as after a close with unread input. A client that closes with unread input and no shutdown still loses what cannot leave in 40 ms, because that is also how it cancels a request.
+
+**A longer flush through a connector failed.** A resumable stream reports its progress only every 2.5 s, which delays each such reset by that time and uses most of the 3 s. Adding 2.5 s to the
+timeout truncated 4 of 12 responses instead of 6 (one run each, 650 ms, 500 kbit/s, 2% loss), and delivered a request that had been aborted in an outage. It was reverted. A report on demand is not built.

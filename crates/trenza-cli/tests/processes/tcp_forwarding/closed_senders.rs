@@ -54,7 +54,8 @@ fn their_bytes_arrive_although_the_readers_half_close_draws_a_reset() {
 
 pub(super) fn connect_from(source: SocketAddr, destination: SocketAddr) -> TcpStream {
     let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
-    socket.bind(&source.into()).unwrap();
+    // A child process of another test keeps a closed socket open until its exec.
+    wait_until("a free source port", || socket.bind(&source.into()).is_ok());
     socket.connect(&destination.into()).unwrap();
     socket.into()
 }
