@@ -12,6 +12,9 @@ use trenza_lab::simulation::simulate;
 const RECOVERED_WINDOWS_S: [[f64; 2]; 2] = [[52.0, 65.0], [72.0, 90.0]];
 
 static REPORT: LazyLock<Report> = LazyLock::new(|| simulate_overload(|_| {}));
+static UPSTREAM_REPORT: LazyLock<Report> = LazyLock::new(|| {
+    simulate_overload(|scenario| scenario.node_limit.as_mut().unwrap().upstream = true)
+});
 
 fn load_scenario(name: &str) -> Scenario {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
@@ -43,20 +46,56 @@ fn simulate_overload(modify: impl FnOnce(&mut Scenario)) -> Report {
 
 #[test]
 fn overload_ends_with_its_cause() {
-    let mut outcomes = REPORT.checks.iter().filter(|outcome| {
-        outcome.check.metric != Metric::RecoveryViolationCount || outcome.check.window_s.is_some()
-    });
-    assert!(outcomes.all(|outcome| outcome.passed), "{}", *REPORT);
+    for report in [&*REPORT, &*UPSTREAM_REPORT] {
+        let mut outcomes = report.checks.iter().filter(|outcome| {
+            outcome.check.metric != Metric::RecoveryViolationCount
+                || outcome.check.window_s.is_some()
+        });
+        assert!(outcomes.all(|outcome| outcome.passed), "{report}");
+    }
 }
 
 #[test]
-fn overload_ends_behind_a_queue_of_seconds() {
+fn an_upstream_overload_stalls_under_two_percent_of_the_flows() {
+    const MAX_STALL_COUNT: f64 = 22.0;
+    let stall_count = (UPSTREAM_REPORT.checks.iter())
+        .find(|outcome| outcome.check.metric == Metric::RecoveryViolationCount)
+        .and_then(|outcome| outcome.value);
+    assert!(
+        stall_count.unwrap() <= MAX_STALL_COUNT,
+        "{}",
+        *UPSTREAM_REPORT
+    );
+}
+
+fn check_queue_of_seconds(is_upstream: bool) {
     for seed in [7003, 1, 2, 3] {
         let report = simulate_overload(|scenario| {
             scenario.seed = seed;
             let limit = scenario.node_limit.as_mut().unwrap();
-            (limit.packets_per_s, limit.queue_ms) = (1700, 5000);
+            (limit.packets_per_s, limit.queue_ms, limit.upstream) = (1700, 5000, is_upstream);
             scenario.checks = [[60.0, 65.0], [80.0, 90.0]].map(create_stall_check).into();
+        });
+        assert!(report.is_success(), "{report}");
+    }
+}
+
+#[test]
+fn overload_ends_behind_a_queue_of_seconds() {
+    check_queue_of_seconds(false);
+}
+
+#[test]
+#[should_panic(expected = "FAIL promise recovery_violation_count")]
+fn known_issue_overload_ends_behind_an_upstream_queue_of_seconds() {
+    check_queue_of_seconds(true);
+}
+
+fn check_no_flow_stalls(is_upstream: bool) {
+    for seed in 1..=5 {
+        let report = simulate_overload(|scenario| {
+            scenario.seed = seed;
+            scenario.node_limit.as_mut().unwrap().upstream = is_upstream;
         });
         assert!(report.is_success(), "{report}");
     }
@@ -65,10 +104,14 @@ fn overload_ends_behind_a_queue_of_seconds() {
 #[test]
 fn no_flow_stalls_during_the_overload() {
     assert!(REPORT.is_success(), "{}", *REPORT);
-    for seed in 1..=5 {
-        let report = simulate_overload(|scenario| scenario.seed = seed);
-        assert!(report.is_success(), "{report}");
-    }
+    check_no_flow_stalls(false);
+}
+
+#[test]
+#[should_panic(expected = "FAIL promise recovery_violation_count")]
+fn known_issue_no_flow_stalls_during_an_upstream_overload() {
+    assert!(UPSTREAM_REPORT.is_success(), "{}", *UPSTREAM_REPORT);
+    check_no_flow_stalls(true);
 }
 
 /// The node's packets per second from 110 to 120 s. A `fault` lies between 90 and 100 s. No flow may
