@@ -17,7 +17,7 @@ ENTRIES = [
     create_lab_run("announcement_seen_as_a_copy", "simulate regressions/announcement_seen_as_a_copy 60", "stalls on some seeds"),
     create_lab_run("handshakes_beside_a_feed", "simulate regressions/handshakes_beside_a_feed 75 84 99 164 195 197 262 305 317 472 599 695", "stalls on some seeds"),
     create_lab_run("cell_rate_fall", "simulate regressions/cell_rate_fall 21", "stalls on some seeds"),
-    create_lab_run("dials_into_a_stalled_modem", "simulate regressions/dials_into_a_stalled_modem 12 15 26 49", "stalls on some seeds"),
+    create_lab_run("dials_into_a_stalled_modem", "simulate known_issues/dials_into_a_stalled_modem 900023888 12 15 26 49", "stalls on some seeds"),
     create_lab_run("feed_backlog_through_both_gateways", "simulate regressions/feed_backlog_through_both_gateways 16 17 28 33 38 60", "stalls on some seeds"),
 ]
 # fmt: on

@@ -86,8 +86,7 @@ fn overload_ends_behind_a_queue_of_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "FAIL promise recovery_violation_count")]
-fn known_issue_overload_ends_behind_an_upstream_queue_of_seconds() {
+fn overload_ends_behind_an_upstream_queue_of_seconds() {
     check_queue_of_seconds(true);
 }
 

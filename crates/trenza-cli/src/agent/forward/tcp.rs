@@ -23,8 +23,11 @@ impl Forward {
     pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
         let (budget, mut clients) = (PollBudget::default(), ClientTable::default());
         loop {
-            let (stream, client) =
-                accept_with_retry(self.config.class.into(), || listener.accept()).await;
+            let accept = accept_with_retry(self.config.class.into(), || listener.accept());
+            // A stopping agent must refuse a client, which could otherwise write and close unaware.
+            let Some((stream, client)) = self.shutdown.run_until_cancelled(accept).await else {
+                return;
+            };
             let socket = clients.add_socket(stream, client, &self.counters);
             let forward = Arc::clone(&self);
             tokio::spawn(budget.limit_future(async move {
