@@ -1,7 +1,7 @@
 """Regression checks of TCP forwards."""
 
 import pytest
-from entries import create_regression, run_entry
+from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
