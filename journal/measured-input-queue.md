@@ -61,6 +61,6 @@ With all rows and 28 vehicles, at 56 to 80% busy, they took 5.2 s.
 
 ## Left
 
-- Goodput past the capacity is lower than that of c840116, and the general queue can overflow. The cause is not traced. The run with a limit on video had later changes too, so that comparison is not clean. Probably the feed's prompt RTT samples hide that queue from the link's congestion controller.
+- The loss of goodput past the capacity is traced in [flight-limit-behind-a-feed.md](flight-limit-behind-a-feed.md).
 - The byte limits of stall probes and challenges, and the restart limiter, protect slow links and not gateways. They remain separate. Acknowledgments draw on no packet budget.
 - With 75 connections for each vehicle, status flows still stall 10 to 20 s after an outage of 10 s on a node that is 72% busy.

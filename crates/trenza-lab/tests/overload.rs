@@ -5,11 +5,13 @@ use std::sync::LazyLock;
 
 use trenza_lab::plan::Plan;
 use trenza_lab::report::Report;
-use trenza_lab::scenario::{Check, Level, Metric, Scenario};
+use trenza_lab::scenario::{Check, Level, Metric, Pattern, Scenario};
 use trenza_lab::simulation::simulate;
 
 /// From 5 s after each rebinding's end until the next one.
 const RECOVERED_WINDOWS_S: [[f64; 2]; 2] = [[52.0, 65.0], [72.0, 90.0]];
+/// The payload that 7,000 packets a second carry for each of 16 vehicles with a feed.
+const CAPACITY_KBIT_S: f64 = 3700.0;
 
 static REPORT: LazyLock<Report> = LazyLock::new(|| simulate_overload(|_| {}));
 static UPSTREAM_REPORT: LazyLock<Report> = LazyLock::new(|| {
@@ -149,4 +151,64 @@ fn packet_rate_returns_to_its_earlier_level_after_a_pause() {
 #[should_panic(expected = "FAIL promise recovery_violation_count 110-120 s")]
 fn known_issue_packet_rate_returns_to_its_earlier_level_after_an_outage() {
     check_packet_rate_returns("kind = 'black_hole' \n at_s = 90 \n duration_s = 10");
+}
+
+/// Runs 16 vehicles with a feed, video and uploads against a node that carries `CAPACITY_KBIT_S` for
+/// each. The feed has to stay fresh, and no flow may stall. Returns the value of `metric`.
+fn measure_past_capacity(video_kbit_s: f64, upload_kbit_s: f64, metric: Metric) -> f64 {
+    let mut scenario = load_scenario("programs/cost.toml");
+    (scenario.warmup_s, scenario.duration_s, scenario.drain_s) = (10.0, 22.0, 2.0);
+    scenario.backend_node_count = 1;
+    scenario.node_limit = Some(toml::from_str("packets_per_s = 7000 \n queue_ms = 120").unwrap());
+    (scenario.vehicle_groups).retain(|group| group.name == "transport");
+    let group = &mut scenario.vehicle_groups[0];
+    (group.vehicle_count, group.connection_count) = (16, None);
+    group.traffic = ["monitor", "video", "upload"].map(String::from).into();
+    for profile in scenario.traffic_profiles.values_mut() {
+        match &mut profile.pattern {
+            Pattern::Video(video) => video.rate_kbit_s = video_kbit_s,
+            Pattern::Upload(upload) => upload.rate_kbit_s = upload_kbit_s,
+            _ => {}
+        }
+    }
+    let feed_check = Check {
+        max: Some(70.0),
+        percentile: Some(99.9),
+        window_s: Some([10.0, 20.0]),
+        ..Check::new(Level::Promise, Metric::MonitorAgeMs)
+    };
+    let measurement = Check {
+        min: Some(0.0),
+        ..Check::new(Level::Goal, metric)
+    };
+    scenario.checks = vec![measurement, feed_check, create_stall_check([10.0, 20.0])];
+    let report = simulate_scenario(scenario);
+    assert!(report.is_success(), "{report}");
+    report.checks[0].value.unwrap()
+}
+
+/// Without the flight limit, acknowledgments of the feed hide the general queue, and the ratio is about 1.6.
+#[test]
+fn video_past_the_capacity_wastes_few_bytes() {
+    let ratio = measure_past_capacity(7500.0, 1500.0, Metric::WireOverheadRatio);
+    assert!(ratio < 1.4, "ratio = {ratio}");
+}
+
+fn check_goodput_is_kept(video_kbit_s: f64, upload_kbit_s: f64) {
+    let goodput = measure_past_capacity(video_kbit_s, upload_kbit_s, Metric::GoodputKbitS);
+    assert!(
+        goodput >= 0.95 * CAPACITY_KBIT_S,
+        "goodput is below 95% of capacity: {goodput} kbit/s"
+    );
+}
+
+#[test]
+fn goodput_is_kept_while_video_fits_the_capacity() {
+    check_goodput_is_kept(2775.0, 2775.0);
+}
+
+#[test]
+#[should_panic(expected = "goodput is below 95% of capacity")]
+fn known_issue_goodput_is_kept_with_video_at_twice_the_capacity() {
+    check_goodput_is_kept(7500.0, 1500.0);
 }

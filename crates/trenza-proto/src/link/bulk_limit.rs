@@ -1,4 +1,6 @@
-//! The rate to which an overloaded gateway limits a link's `bulk` data.
+//! How an overloaded gateway limits a link: the rate of `bulk` data, and the flight of `video` and `bulk` data.
+
+use std::time::Duration;
 
 use super::Link;
 use crate::overload::REPORT_LIFETIME;
@@ -10,6 +12,10 @@ const MIN_SHARE_DIVISOR: u64 = 20;
 /// The rate is for each connection with an upload, up to this many.
 const MAX_CONNECTION_COUNT: usize = 4;
 const BURST_MS: u64 = 10;
+/// A reported queue of this length leaves video and uploads half of the congestion window.
+const FLIGHT_HALVING_DELAY: Duration = Duration::from_millis(50);
+/// In bytes. It exceeds the flight of a monitor feed, so that video and uploads keep a share.
+const MIN_FLIGHT_LIMIT: u64 = 12_000;
 
 #[derive(Default)]
 pub(super) struct BulkLimit {
@@ -43,14 +49,36 @@ impl Link {
         send_time: Instant,
     ) -> Instant {
         let limit = &self.bulk_limit;
-        let limit_time = limit.pacer.available_time().min(limit.end_time);
-        if !limit.applies_to(now, class) || limit_time <= send_time.max(now) {
+        let limit_time = if self.exceeds_flight_limit(now, class) {
+            // Each acknowledgment makes the link ready again.
+            limit.end_time
+        } else if limit.applies_to(now, class) {
+            limit.pacer.available_time().min(limit.end_time)
+        } else {
+            return send_time;
+        };
+        if limit_time <= send_time.max(now) {
             return send_time;
         }
         // The pause says nothing about the link's capacity.
         self.congestion.on_app_limited();
         self.bulk_limit.wait_end = limit_time;
         limit_time
+    }
+
+    /// A feed's packets overtake the gateway's general queue, and their acknowledgments hide that queue
+    /// from the congestion controller. So the reported delay limits the flight of video and uploads.
+    fn exceeds_flight_limit(&self, now: Instant, class: Class) -> bool {
+        let delay = self.overload.get_queue_delay(now);
+        if delay.is_zero()
+            || !matches!(class, Class::Video | Class::Bulk)
+            || !self.queue.carries_realtime(now)
+        {
+            return false;
+        }
+        let share = FLIGHT_HALVING_DELAY.div_duration_f32(FLIGHT_HALVING_DELAY + delay);
+        let limit = (share * self.congestion.window() as f32) as u64;
+        self.congestion.bytes_in_flight() >= limit.max(MIN_FLIGHT_LIMIT)
     }
 
     /// Since when data has been waiting for the link itself, and not for the limit.
