@@ -62,6 +62,7 @@ fn run_filter(program: &[FilterInstruction], packet: &[u8]) -> Option<u32> {
             (4, 0x9) => a %= operand,
             (4, 0xa) => a ^= operand,
             (5, 0x1) => counter += usize::from(if a == operand { jt } else { jf }),
+            (5, 0x3) => counter += usize::from(if a >= operand { jt } else { jf }),
             (5, 0x4) => counter += usize::from(if a & operand != 0 { jt } else { jf }),
             (6, 0x1) => return Some(a),
             (7, 0) => x = a,
