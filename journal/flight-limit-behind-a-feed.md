@@ -63,4 +63,6 @@ At 25 ms, the worker is idle for a tenth of the time. At 100 ms, the wire ratio 
 ## Left
 
 - Goodput still falls when video alone exceeds the capacity. Probably frames expire after a part of them was sent; that was not counted.
-- The sender applies the limit, so agents of c840116 do not have it.
+- The sender applies the limit, so agents of c840116 do not have it. Against the new gateway, their first run had 2,680 kbit/s, a wire ratio of
+  2.06 and 16,328 drops at 4,500 + 4,500. Their second had 8,160, 1.16 and 5,493 at 7,500 + 1,500, with 60% more capacity.
+  A transport parameter could keep their feeds in the general queue.
