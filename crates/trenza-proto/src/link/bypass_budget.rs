@@ -54,8 +54,8 @@ impl Link {
                 let deferral = (2 * SHORT_QUEUE_FACTOR * delay).min(MAX_PROBE_DEFERRAL + delay);
                 health.last_probe().max(health.latest_round_trip()) + deferral
             }
-            LinkHealth::Suspect | LinkHealth::Unproven => health.last_probe() + MAX_SILENCE_COST,
-            LinkHealth::Failed => Instant::ZERO,
+            LinkHealth::Suspect => health.last_probe() + MAX_SILENCE_COST,
+            LinkHealth::Failed | LinkHealth::Unproven => Instant::ZERO,
         };
         share_time.max(self.next_bypass_time(now))
     }
