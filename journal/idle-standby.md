@@ -65,3 +65,16 @@ With 3% loss on every link, an idle vehicle still uses about 725 MB and 31 MB.
 
 With only backup links, the best one became the mirror, and the next got the feed as if it were regular: the satellite link, once one modem had failed. The backup with the lowest unloaded RTT now counts as regular.
 The predicted arrival was not used for that choice, since one lost packet on a modem with an RTT of 150 ms ranks it behind the satellite link.
+
+## A false gateway failure
+
+With both the rarer standby probes and the link's bypass budget, a client that changed to its gateway's other address on a link with an RTT of 300 ms and 5% loss could close its connection with `GatewayFailed`.
+
+| Part of the budget removed | Closes in 200 simulated runs, with the fault's time in steps of 13 ms |
+| --- | --- |
+| None | 2 |
+| The cost of silence | 2 |
+| The 100 ms between the probes of a suspect link | Not counted; two other tests fail |
+| The 100 ms between the probes of an unproven link (chosen) | 0 |
+
+Each removal passes `change_to_the_other_address_on_a_lossy_link_closes_no_connection`. The counts are too small to exclude chance, and the mechanism was not traced.
