@@ -78,3 +78,4 @@ With both the rarer standby probes and the link's bypass budget, a client that c
 | The 100 ms between the probes of an unproven link (chosen) | 0 |
 
 Each removal passes `change_to_the_other_address_on_a_lossy_link_closes_no_connection`. The counts are too small to exclude chance, and the mechanism was not traced.
+In 1,800 runs with steps of 3 ms, 11 closed before the chosen change and none after it. Neighbouring runs are correlated: the 11 closes fall on 4 distinct times.
