@@ -79,3 +79,14 @@ With both the rarer standby probes and the link's bypass budget, a client that c
 
 Each removal passes `change_to_the_other_address_on_a_lossy_link_closes_no_connection`. The counts are too small to exclude chance, and the mechanism was not traced.
 In 1,800 runs with steps of 3 ms, 11 closed before the chosen change and none after it. Neighbouring runs are correlated: the 11 closes fall on 4 distinct times.
+
+## Full size, with measured queues
+
+Stalls of `nat_reboot --tun` in alternating runs on 32 vCPUs. An asterisk marks a run whose generator lagged.
+
+| Earlier build | Its stalls | New build | Its stalls |
+| --- | --- | --- | --- |
+| c840116 | 0; 246,908*; 257,648* | 8a73635 | 458; 84,490*; 42,187* |
+| 6558d14 | 16,103*; 0; 0 | fdf7f4a | 95,832*; 17,954*; 14,318* |
+
+The gateways still take 7.3 to 7.8 cores and 2.0 to 2.2 GB in the better runs, against 5.0 and 0.9 for 6558d14. That steady cost is the next thing to profile.
