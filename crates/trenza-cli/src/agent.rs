@@ -7,7 +7,8 @@ mod subscription;
 mod upload;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,6 +16,10 @@ use futures_util::future::{join, join_all};
 use tokio::net::UnixStream;
 use tracing::info;
 use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkStats};
+use trenza_upload::Spool;
+use trenza_wire::protocol::AGENT_STOP_REASON;
+use trenza_wire::status::{AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status};
+use trenza_wire::upload::Manifest;
 
 use self::dialer::Dialer;
 use self::forward::Forward;
@@ -22,13 +27,9 @@ use self::report::Reporter;
 use self::upload::UploadRelay;
 use crate::check::monitor_credentials;
 use crate::config::{AgentConfig, ClassName, Config, FixedKeys, LinkConfig, Role};
-use crate::control::{ControlHandler, ControlListener};
+use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
-use crate::protocol::AGENT_STOP_REASON;
-use crate::status::{
-    AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status, StatusSource, http,
-};
-use crate::upload::{Manifest, Spool};
+use crate::status::http;
 
 /// How long a stopping agent waits for its resets and last report to be confirmed: three satellite round trips.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -114,7 +115,12 @@ impl Agent {
             carries_bulk.then(|| dial("uploads", Class::Bulk, None)),
         ));
         let spool = (config.spool_directory.as_deref())
-            .map(|directory| Spool::spawn(&config, directory, uploads.create_local_relay()))
+            .map(|directory| {
+                Spool::spawn(
+                    config.build_spool_options(directory),
+                    uploads.create_local_relay(),
+                )
+            })
             .transpose()?;
 
         let agent = Arc::new(Agent {

@@ -19,7 +19,7 @@ pub fn run(path: &Path) -> Result<()> {
     let (files, state_directory, role) = match AnyConfig::load(path)? {
         AnyConfig::Agent(config) => {
             if config.spool_directory.is_some() {
-                (crate::upload::ensure_spool_support().context("key spool_directory"))
+                (trenza_upload::ensure_spool_support().context("key spool_directory"))
                     .with_context(describe)?;
             }
             if config.links.iter().any(|link| link.interface.is_some()) {
@@ -33,7 +33,7 @@ pub fn run(path: &Path) -> Result<()> {
             config.load_ticket_secret().with_context(describe)?;
             config.ensure_features().with_context(describe)?;
             (config.upload_store.iter())
-                .try_for_each(crate::upload::ensure_store_support)
+                .try_for_each(trenza_upload::ensure_store_support)
                 .with_context(describe)?;
             (config.tls, config.state_directory, Role::Gateway)
         }

@@ -1,13 +1,16 @@
 //! The subcommands of `trenza`.
 
 use std::io::Write;
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
+use crate::config::{AgentConfig, Config};
 use crate::{
-    agent, cert, check, config, connector, daemon, demo, emulate, gateway, status, upload,
+    agent, cert, check, config, connector, daemon, demo, emulate, gateway, send_command, status,
+    store_command,
 };
 
 /// Threads for file reads and DNS in a process that otherwise runs on its main thread.
@@ -30,12 +33,12 @@ enum Command {
     /// Run a vehicle's agent.
     Agent(daemon::DaemonArguments),
     /// Upload files through the running agent; succeeds only when every file is saved.
-    Send(upload::send_command::SendArguments),
+    Send(send_command::SendArguments),
     /// Log the spool's finished files as complete, so that a reboot does not mark them as truncated.
     SyncSpool(config::ConfigArgument),
     /// Begin a gateway's directory store, or adopt a copy of it.
     #[command(subcommand)]
-    Store(upload::store_command::StoreCommand),
+    Store(store_command::StoreCommand),
     /// Show the state of the running agent, gateway or connector.
     Status(status::command::StatusArguments),
     /// Create, issue and revoke certificates.
@@ -73,9 +76,9 @@ fn run_command(command: Command) -> Result<()> {
         Command::Gateway(arguments) => gateway::run(&arguments),
         Command::Connector(arguments) => run_on_main_thread(connector::run(&arguments)),
         Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
-        Command::Send(arguments) => run_on_main_thread(upload::send_command::run(&arguments)),
-        Command::SyncSpool(argument) => upload::sync_spool(&argument.config),
-        Command::Store(command) => run_on_main_thread(upload::store_command::run(&command)),
+        Command::Send(arguments) => run_on_main_thread(send_command::run(&arguments)),
+        Command::SyncSpool(argument) => sync_spool(&argument.config),
+        Command::Store(command) => run_on_main_thread(store_command::run(&command)),
         Command::Status(arguments) => run_on_main_thread(status::command::run(&arguments)),
         Command::Cert(arguments) => cert::run(&arguments),
         Command::Check(argument) => check::run(&argument.config),
@@ -87,6 +90,13 @@ fn run_command(command: Command) -> Result<()> {
             Ok(std::io::stdout().write_all(&script)?)
         }
     }
+}
+
+fn sync_spool(config_path: &Path) -> Result<()> {
+    let config = AgentConfig::load(config_path)?;
+    (config.spool_directory.as_ref()).map_or(Ok(()), |path| {
+        trenza_upload::sync_spool(path, &config.state_directory)
+    })
 }
 
 fn run_on_main_thread(task: impl Future<Output = Result<()>>) -> Result<()> {

@@ -7,24 +7,25 @@ mod gateway;
 mod service;
 #[cfg(test)]
 mod tests;
-mod values;
 
 use std::collections::HashSet;
 use std::fmt::Display;
 use std::hash::Hash;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use trenza::CredentialFiles;
-
-pub use self::fixed_keys::FixedKeys;
 pub use agent::*;
+use anyhow::{Context, Result, anyhow, ensure};
 pub use connector::*;
 pub use gateway::*;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 pub use service::*;
-pub use values::{HostPort, Name};
+use trenza::CredentialFiles;
+pub use trenza_forward::service::ServiceConfig;
+pub use trenza_upload::StoreLocation;
+pub use trenza_wire::values::{ClassName, HostPort, Name, Protocol};
+
+pub use self::fixed_keys::FixedKeys;
 
 /// The option that names a configuration file.
 #[derive(clap::Args)]
@@ -166,15 +167,6 @@ fn resolve_paths<const N: usize>(
         *path = directory.join(&path);
     }
     Ok(())
-}
-
-/// The transport protocol of a forward or a service.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize, strum::Display)]
-#[serde(rename_all = "lowercase")]
-#[strum(serialize_all = "lowercase")]
-pub enum Protocol {
-    Tcp,
-    Udp,
 }
 
 /// Returns whichever of a table's two alternative address keys is set.

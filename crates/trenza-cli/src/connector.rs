@@ -4,7 +4,6 @@ mod authorization;
 mod connection;
 mod node_id;
 mod plain_receiver;
-pub mod protocol;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -15,19 +14,21 @@ use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::resumable::{Acceptor, AcceptorConfig};
 use trenza::{Endpoint, EndpointError, ServerConfig};
+use trenza_forward::service::{Services, Vehicle};
+use trenza_linux::boot_id::read_boot_id;
 use trenza_proto::tls::{PeerRoles, PeerVerifier};
+use trenza_wire::connector::{CLOSE_CODE_STOPPING, adapt_transport};
+use trenza_wire::protocol::InstanceId;
+use trenza_wire::status::{ConnectorStatus, Status};
+use trenza_wire::upload::Manifest;
 
 use self::authorization::Authorizer;
 use self::node_id::derive_node_id;
-use self::protocol::{CLOSE_CODE_STOPPING, InstanceId, adapt_transport};
-use crate::boot_id::read_boot_id;
 use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
-use crate::control::{ControlHandler, ControlListener};
+use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
-use crate::service::{Services, Vehicle};
-use crate::status::{ConnectorStatus, Status, StatusSource, http};
-use crate::upload::Manifest;
+use crate::status::http;
 
 /// What all connections of a connector share.
 struct ConnectorContext {
@@ -66,7 +67,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         authorizer: Authorizer::new(verifier.map_err(EndpointError::Credentials)?),
         gateways: TaskTracker::new(),
     });
-    context.services.replace(&config.services);
+    context.services.replace(config.list_services());
     let handler_shared = Arc::clone(&context);
     let endpoint = Endpoint::server_with_handler(
         build_server_config(&config, arguments.key_log)?,
@@ -96,7 +97,7 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
             let credentials_result = endpoint.reload_credentials();
             context
                 .services
-                .replace(&ConnectorConfig::load(&path)?.services);
+                .replace(ConnectorConfig::load(&path)?.list_services());
             fixed_keys.warn_about_changes()?;
             Ok(credentials_result?)
         }

@@ -3,36 +3,27 @@
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
 use tokio::net::{UnixListener, UnixStream};
 use tracing::{debug, warn};
+use trenza_linux::descriptors::Priority;
+use trenza_linux::listener::accept_with_retry;
+use trenza_wire::control_socket::{ControlRequest, get_socket_path};
+use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
+use trenza_wire::status::Status;
+use trenza_wire::upload::Manifest;
 
-use crate::daemon::descriptors::Priority;
-use crate::daemon::listener::accept_with_retry;
-use crate::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
-use crate::status::{Status, StatusSource};
-use crate::upload::Manifest;
-
-const MAX_STATUS_LENGTH: u32 = 256 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const SOCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The first message on a control connection.
-#[derive(Deserialize, Serialize)]
-#[serde(rename_all = "snake_case", tag = "type")]
-pub enum ControlRequest {
-    /// Answered with a [`Status`].
-    Status,
-    /// The agent relays the rest of the connection to and from a gateway.
-    Upload(Manifest),
+/// A process that can report its status.
+pub trait StatusSource: Send + Sync + 'static {
+    fn get_status(&self) -> Status;
 }
 
 /// What a daemon does for the control socket.
@@ -163,31 +154,4 @@ async fn serve_client(handler: &impl ControlHandler, mut client: UnixStream) -> 
         ControlRequest::Status => write_message(&mut client, &handler.get_status()).await,
         ControlRequest::Upload(manifest) => handler.handle_upload(manifest, client).await,
     }
-}
-
-/// A path through the open directory, because `sun_path` holds only 108 bytes (unix(7)).
-fn get_socket_path(directory: &File) -> String {
-    format!("/proc/self/fd/{}/control.sock", directory.as_raw_fd())
-}
-
-/// Connects to the daemon that uses `state_directory` and sends it `request`.
-pub async fn send_request(state_directory: &Path, request: &ControlRequest) -> Result<UnixStream> {
-    let connect = async {
-        let directory = File::open(state_directory)?;
-        UnixStream::connect(get_socket_path(&directory)).await
-    };
-    let mut socket = connect.await.with_context(|| {
-        let path = state_directory.display();
-        format!("cannot reach a running trenza process with state_directory {path}")
-    })?;
-    write_message(&mut socket, request).await?;
-    Ok(socket)
-}
-
-/// Returns the status of the daemon that uses `state_directory`.
-pub async fn fetch_status(state_directory: &Path) -> Result<Status> {
-    let mut socket = send_request(state_directory, &ControlRequest::Status).await?;
-    tokio::time::timeout(STATUS_TIMEOUT, read_message(&mut socket, MAX_STATUS_LENGTH))
-        .await
-        .with_context(|| format!("the process did not answer within {STATUS_TIMEOUT:?}"))?
 }

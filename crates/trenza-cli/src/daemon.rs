@@ -1,7 +1,5 @@
 //! Process set-up that the agent and the gateway share.
 
-pub mod descriptors;
-pub mod listener;
 mod logging;
 
 use std::ffi::OsStr;

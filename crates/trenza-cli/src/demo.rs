@@ -10,9 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crate::testbed::{LinkSpec, Node, Service, Testbed, TestbedConfig, WAIT_TIMEOUT};
 use anyhow::{Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use trenza_testbed::{LinkSpec, Node, Service, Testbed, TestbedConfig, WAIT_TIMEOUT};
 
 use self::display::Display;
 use self::phase::PHASES;

@@ -6,12 +6,12 @@ use anyhow::Result;
 use tokio::io::AsyncRead;
 use tokio::net::UnixStream;
 use trenza::{Endpoint, LinkSource};
+use trenza_wire::control_socket::{ControlRequest, fetch_status, send_request};
+use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, read_message};
+use trenza_wire::upload::{Manifest, Reply};
 
 use crate::agent::Agent;
 use crate::config::{AgentConfig, Config};
-use crate::control::{ControlRequest, fetch_status, send_request};
-use crate::protocol::{MAX_MESSAGE_LENGTH, read_message};
-use crate::upload::{Manifest, Reply};
 
 /// Starts the agent that `config_path` describes, with `sources` in place of its links' addresses
 /// or interfaces. It runs until the current runtime ends.

@@ -7,7 +7,8 @@ mod fleet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -17,16 +18,18 @@ use tokio::sync::{mpsc, watch};
 use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::{CredentialSource, Credentials, Endpoint, PeerIdentity, PeerRoles, ServerConfig};
+use trenza_forward::service::Services;
+use trenza_upload::{UploadReceiver, start_store_query};
+use trenza_wire::status::{GatewayStatus, ServiceStatus, Status};
+use trenza_wire::upload::Manifest;
 
 use self::connectors::{ConnectorServices, DialSettings};
 use self::fleet::{Cluster, Fleet};
 use crate::check::monitor_credentials;
 use crate::config::{Config, FixedKeys, GatewayConfig, GatewayServiceConfig, Role};
-use crate::control::{ControlHandler, ControlListener};
+use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
-use crate::service::Services;
-use crate::status::{GatewayStatus, ServiceStatus, Status, StatusSource, http};
-use crate::upload::{Manifest, UploadReceiver, start_store_query};
+use crate::status::http;
 
 /// Threads for status and metrics, which must not delay the endpoint's workers.
 const BACKGROUND_THREAD_COUNT: usize = 4;
@@ -104,7 +107,11 @@ async fn serve(
     let credentials = CredentialSource::Channel(receiver);
     let (expiring_peers, connector_channels) = mpsc::unbounded_channel();
     let services = Services::new(&config.state_directory, config.node_id);
-    let store_claims = start_store_query(&config, credentials.clone());
+    let store_claims = start_store_query(
+        config.upload_store.as_ref(),
+        config.list_peers(),
+        credentials.clone(),
+    );
     let node = Arc::new(Node {
         services: Arc::clone(&services),
         connector_services: ConnectorServices::new(

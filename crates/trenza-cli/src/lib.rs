@@ -1,9 +1,7 @@
-//! The implementation of the `trenza` command, and support for running it in tests.
+//! The implementation of the `trenza` command.
 
 mod agent;
 pub mod allocator;
-mod backoff;
-mod boot_id;
 mod cert;
 mod check;
 mod command;
@@ -15,12 +13,8 @@ mod demo;
 pub mod embedded;
 mod emulate;
 mod gateway;
-mod protocol;
-mod relay;
-mod service;
-mod state_file;
+mod send_command;
 mod status;
-pub mod testbed;
-mod upload;
+mod store_command;
 
 pub use command::run_command_line;

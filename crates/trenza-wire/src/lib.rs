@@ -1,3 +1,15 @@
-//! Messages between Trenza's agent, gateway and connector. This crate does no I/O.
+//! What Trenza's programs say to each other: requests, control messages and status.
 
+#![allow(
+    missing_docs,
+    reason = "only the programs of this workspace use the crate"
+)]
+
+pub mod backoff;
+pub mod connector;
 pub mod control;
+pub mod control_socket;
+pub mod protocol;
+pub mod status;
+pub mod upload;
+pub mod values;

@@ -14,14 +14,14 @@ use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{info, warn};
 use trenza::resumable::{Client, ClientConfig};
 use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId, ReadExactError};
+use trenza_wire::backoff::Backoff;
+use trenza_wire::protocol::{Refusal, find_error_code};
+use trenza_wire::status::{ConnectionState, ConnectionStatus};
 
 use self::drain::DrainState;
 pub use self::lease::Lease;
 use self::refusals::{MIN_RETURN_DELAY, Refusals};
 use super::subscription::{Target, is_diverted};
-use crate::backoff::Backoff;
-use crate::protocol::{Refusal, find_error_code};
-use crate::status::{ConnectionState, ConnectionStatus};
 
 /// Longest delay between handshakes. A connection that lasts this long resets the backoff.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);

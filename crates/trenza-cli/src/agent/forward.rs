@@ -15,16 +15,16 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{info, warn};
 use trenza::resumable::Client;
+use trenza_forward::relay::tcp::create_socket;
+use trenza_forward::relay::{TrafficCounters, udp};
+use trenza_linux::listener::bind_tcp_listener;
+use trenza_wire::protocol::Refusal;
+use trenza_wire::status::ForwardStatus;
 
 use self::feed::FeedState;
 use self::service_state::ServiceStates;
 use super::dialer::Dialer;
 use crate::config::{ForwardConfig, Protocol};
-use crate::daemon::listener::bind_tcp_listener;
-use crate::protocol::Refusal;
-use crate::relay::tcp::create_socket;
-use crate::relay::{TrafficCounters, udp};
-use crate::status::ForwardStatus;
 
 pub struct Forward {
     /// `listen` is the bound address.

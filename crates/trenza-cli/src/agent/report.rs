@@ -5,7 +5,8 @@ mod feed_history;
 mod monitor;
 mod usage;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,13 +14,13 @@ use anyhow::Result;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trenza::{Class, Connection, RecvStream};
+use trenza_linux::state_file::StateFile;
+use trenza_wire::protocol::{Request, Stream, write_message};
+use trenza_wire::status::{MonthlyUsage, RealtimeStatus, VehicleReport};
 
 use self::monitor::Monitor;
 use super::Agent;
 use crate::config::AgentConfig;
-use crate::protocol::{Request, Stream, write_message};
-use crate::state_file::StateFile;
-use crate::status::{MonthlyUsage, RealtimeStatus, VehicleReport};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The time between two heartbeats. Their absence tells a gateway that the feed is late when no

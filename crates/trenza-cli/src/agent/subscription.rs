@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use trenza::Connection;
 use trenza_wire::control::{Capability, Message, ServiceState};
+use trenza_wire::protocol::{ControlStream, Request, Stream};
 
 use crate::config::{ClassName, ForwardConfig, Name};
-use crate::protocol::{ControlStream, Request, Stream};
 
 /// Covers a satellite round trip that loses a packet.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);

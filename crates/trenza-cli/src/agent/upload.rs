@@ -13,15 +13,13 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 use trenza::WriteError;
+use trenza_linux::descriptors::{Priority, check_descriptor};
+use trenza_upload::{AGENT_BUFFER_BUDGET, LocalRelay, UploadCounters, compute_buffer_cost};
+use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, write_message};
+use trenza_wire::status::UploadStatus;
+use trenza_wire::upload::{FailureKind, Manifest, Reply};
 
 use super::dialer::{Dialer, Lease};
-use crate::daemon::descriptors::{Priority, check_descriptor};
-use crate::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, write_message};
-use crate::status::UploadStatus;
-use crate::upload::{
-    AGENT_BUFFER_BUDGET, FailureKind, LocalRelay, Manifest, Reply, UploadCounters,
-    compute_buffer_cost,
-};
 
 /// How often the sender hears of acknowledged bytes. The gateway reports only whole parts, each of
 /// which takes minutes when higher classes fill the link.

@@ -3,18 +3,18 @@
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustls::pki_types::ServerName;
-use serde::{Deserialize, Serialize};
-use trenza::Class;
+use serde::Deserialize;
 use trenza::resumable::Hedging;
+use trenza_upload::{NamePattern, OwnDirectories, SpoolOptions};
 
 use super::{
-    Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, read_toml, resolve_paths,
+    ClassName, Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, read_toml, resolve_paths,
     select_protocol,
 };
-use crate::upload::{NamePattern, OwnDirectories};
 
 const MAX_LINK_COUNT: usize = 16;
 /// `ALTIFNAMSIZ` without the terminator.
@@ -100,7 +100,9 @@ impl Config for AgentConfig {
         )?;
         self.tls.resolve(directory)?;
         let spool_directory = self.spool_directory.as_deref();
-        spool_directory.map_or(Ok(()), |path| OwnDirectories::new(self, path).validate())
+        spool_directory.map_or(Ok(()), |path| {
+            self.build_spool_options(path).own_directories.validate()
+        })
     }
 }
 
@@ -257,31 +259,21 @@ impl TryFrom<ForwardTable> for ForwardConfig {
     }
 }
 
-/// A traffic class as configuration files and status reports spell it.
-#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize, strum::Display)]
-#[serde(rename_all = "lowercase")]
-#[strum(serialize_all = "lowercase")]
-pub enum ClassName {
-    Realtime,
-    #[default]
-    Standard,
-    Video,
-    Bulk,
-}
-
-impl ClassName {
-    fn list_all() -> Vec<Self> {
-        vec![Self::Realtime, Self::Standard, Self::Video, Self::Bulk]
-    }
-}
-
-impl From<ClassName> for Class {
-    fn from(name: ClassName) -> Self {
-        match name {
-            ClassName::Realtime => Self::Realtime,
-            ClassName::Standard => Self::Standard,
-            ClassName::Video => Self::Video,
-            ClassName::Bulk => Self::Bulk,
+impl AgentConfig {
+    pub fn build_spool_options(&self, spool_directory: &Path) -> SpoolOptions {
+        let tls = &self.tls;
+        let tls_paths = [&tls.ca, &tls.certificate, &tls.private_key].into_iter();
+        SpoolOptions {
+            path: spool_directory.to_owned(),
+            state_directory: self.state_directory.clone(),
+            retention_duration: Duration::from_secs(self.spool_retention_s.into()),
+            ignore_patterns: self.spool_ignore_patterns.clone(),
+            own_directories: OwnDirectories {
+                spool_directory: spool_directory.to_owned(),
+                config_path: self.path.clone(),
+                state_directory: self.state_directory.clone(),
+                tls_paths: tls_paths.chain(&tls.revocation_list).cloned().collect(),
+            },
         }
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use serde::Deserialize;
 
-use super::{Config, ServiceConfig, TlsFiles, ensure_unique, resolve_paths};
+use super::{Config, DirectServiceConfig, ServiceConfig, TlsFiles, ensure_unique, resolve_paths};
 
 /// The names of all services must fit in one message to a gateway.
 const MAX_SERVICE_COUNT: usize = 1024;
@@ -22,7 +22,7 @@ pub struct ConnectorConfig {
     pub metrics_listen: Option<SocketAddr>,
     pub qlog_directory: Option<PathBuf>,
     pub tls: TlsFiles,
-    pub services: Vec<ServiceConfig>,
+    pub services: Vec<DirectServiceConfig>,
 }
 
 impl Config for ConnectorConfig {
@@ -34,7 +34,7 @@ impl Config for ConnectorConfig {
         );
         ensure_unique(
             "services.name",
-            self.services.iter().map(|service| &service.name),
+            self.services.iter().map(|service| &service.0.name),
         )?;
         resolve_paths(
             directory,
@@ -44,5 +44,11 @@ impl Config for ConnectorConfig {
             ],
         )?;
         self.tls.resolve(directory)
+    }
+}
+
+impl ConnectorConfig {
+    pub fn list_services(&self) -> impl Iterator<Item = &ServiceConfig> {
+        self.services.iter().map(|service| &service.0)
     }
 }

@@ -4,12 +4,14 @@ use std::net::SocketAddr;
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use object_store::path::Path as ObjectPath;
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use trenza::ServerLimits;
+use trenza_linux::state_file::StateFile;
 
-use super::{Config, GatewayServiceConfig, HostPort, TlsFiles, ensure_unique, resolve_paths};
+use super::{
+    Config, GatewayServiceConfig, HostPort, StoreLocation, TlsFiles, ensure_unique, resolve_paths,
+};
 
 /// A gateway node's configuration.
 #[derive(Debug, Deserialize, PartialEq)]
@@ -134,30 +136,12 @@ impl Config for GatewayConfig {
     }
 }
 
-/// Where uploads are stored.
-#[derive(Clone, Debug, Deserialize, PartialEq)]
-#[serde(try_from = "String")]
-pub enum StoreLocation {
-    Directory(PathBuf),
-    S3 { bucket: String, prefix: ObjectPath },
-}
-
-impl TryFrom<String> for StoreLocation {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        match text.split_once("://") {
-            // "s3:/bucket" is a mistyped URL, and would save the fleet's files on one node.
-            None if !text.starts_with("s3:") => Ok(Self::Directory(text.into())),
-            Some(("s3", location)) => {
-                let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-                ensure!(!bucket.is_empty(), "{text:?} names no bucket");
-                Ok(Self::S3 {
-                    bucket: bucket.to_owned(),
-                    prefix: ObjectPath::parse(prefix)?,
-                })
-            }
-            _ => bail!("{text:?} must be a directory or s3://BUCKET/PREFIX"),
+impl GatewayConfig {
+    /// The addresses in `peers`, or else those that an earlier release has recorded.
+    pub fn list_peers(&self) -> Vec<String> {
+        match &self.peers {
+            Some(peers) => peers.iter().map(ToString::to_string).collect(),
+            None => StateFile::open(self.state_directory.join("nodes.json")).1,
         }
     }
 }

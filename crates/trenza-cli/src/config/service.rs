@@ -8,23 +8,12 @@ use anyhow::{Result, bail, ensure};
 use reqwest::Url;
 use serde::Deserialize;
 
-use super::{HostPort, Name, Protocol, ensure_unique, select_protocol};
+use super::{HostPort, Name, ServiceConfig, ensure_unique, select_protocol};
 
-/// A service to which this process connects itself.
+/// A service of a connector.
 #[derive(Clone, Debug, Deserialize, PartialEq)]
 #[serde(try_from = "ServiceTable")]
-pub struct ServiceConfig {
-    pub name: Name,
-    pub protocol: Protocol,
-    pub address: HostPort,
-    /// The time within which a UDP service answers. Flows leave an address that does not.
-    pub reply_timeout: Option<Duration>,
-    /// Whether the service receives a PROXY protocol v2 header with the vehicle's name.
-    pub proxy_protocol: bool,
-    /// The local addresses from which to connect. Each has its own range of ports.
-    pub source_addresses: Vec<IpAddr>,
-    pub health_check: Option<Url>,
-}
+pub struct DirectServiceConfig(pub ServiceConfig);
 
 /// A service that a gateway reaches through connectors.
 #[derive(Clone, Debug, PartialEq)]
@@ -110,7 +99,7 @@ impl ServiceTable {
     }
 }
 
-impl TryFrom<ServiceTable> for ServiceConfig {
+impl TryFrom<ServiceTable> for DirectServiceConfig {
     type Error = anyhow::Error;
 
     fn try_from(table: ServiceTable) -> Result<Self> {
@@ -119,7 +108,7 @@ impl TryFrom<ServiceTable> for ServiceConfig {
             "service \"{}\" has the key connectors, which only a gateway's services may have",
             table.name
         );
-        table.into_direct("tcp and udp")
+        table.into_direct("tcp and udp").map(Self)
     }
 }
 

@@ -1,7 +1,8 @@
 //! Verifies the vehicles' chains that gateways pass on, and ends the streams of revoked vehicles.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,12 +13,12 @@ use tokio_util::sync::CancellationToken;
 use tracing::warn;
 use trenza::PeerIdentity;
 use trenza::resumable::SessionId;
+use trenza_forward::relay::poll_budget::PollBudget;
+use trenza_forward::service::{MAX_RETRY_DELAY, Vehicle};
 use trenza_proto::tls::PeerVerifier;
+use trenza_wire::protocol::Refusal;
 
 use crate::config::Name;
-use crate::protocol::Refusal;
-use crate::relay::poll_budget::PollBudget;
-use crate::service::{MAX_RETRY_DELAY, Vehicle};
 
 /// How often expired certificates are noticed, and unused entries removed.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);

@@ -8,17 +8,17 @@ use futures_util::{StreamExt, stream};
 use tracing::{debug, warn};
 use trenza::resumable::{Accepted, Expiry, Receiver, Sender, StreamKind};
 use trenza::{Class, Connection};
+use trenza_forward::relay::udp::{EarlyInput, FlowSocket, ResumableFlow, read_clock};
+use trenza_forward::service::{Origin, PlainStreams, Service};
+use trenza_wire::connector::{
+    Announcement, GatewayRequest, HEARTBEAT_INTERVAL, MAX_MESSAGE_LENGTH, RelayHeader,
+};
+use trenza_wire::protocol::{Refusal, Request, Stream, read_message, write_message};
 
 use super::ConnectorContext;
 use super::authorization::{Credential, Grant};
 use super::plain_receiver::PlainReceiver;
-use super::protocol::{
-    Announcement, GatewayRequest, HEARTBEAT_INTERVAL, MAX_MESSAGE_LENGTH, RelayHeader,
-};
 use crate::config::{ClassName, Name, Protocol};
-use crate::protocol::{Refusal, Request, Stream, read_message, write_message};
-use crate::relay::udp::{EarlyInput, FlowSocket, ResumableFlow, read_clock};
-use crate::service::{Origin, PlainStreams, Service};
 
 /// Serves `connection` until it closes.
 pub async fn serve(context: Arc<ConnectorContext>, connection: Connection) {

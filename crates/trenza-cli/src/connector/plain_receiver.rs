@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use trenza::{Connection, PauseGuard, RecvStream, StreamSink};
-
-use super::protocol::ConfirmationRequest;
-use crate::protocol::Stream;
-use crate::relay::stream::ByteReceiver;
+use trenza_forward::relay::stream::ByteReceiver;
+use trenza_wire::connector::ConfirmationRequest;
+use trenza_wire::protocol::Stream;
 
 /// Its pause guard waits for the vehicle's answer.
 pub struct PlainReceiver<'a> {

@@ -4,9 +4,9 @@ use std::fmt::Write as _;
 use std::io::{self, Write as _};
 use std::time::{Duration, Instant};
 
-use crate::testbed::Testbed;
 use indicatif::{ProgressBar, ProgressDrawTarget, ProgressStyle};
 use trenza_emulator::Direction;
+use trenza_testbed::Testbed;
 
 use super::phase::{PHASES, Phase};
 use super::vehicle::Vehicle;

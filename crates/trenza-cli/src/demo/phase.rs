@@ -1,7 +1,7 @@
 //! The faults that the demo goes through.
 
-use crate::testbed::Testbed;
 use trenza_emulator::{Direction, RebindMode};
+use trenza_testbed::Testbed;
 
 use self::LinkState::{Outage, Rebound, Up, UplinkOutage};
 

@@ -1,7 +1,7 @@
 //! Consecutive files through `trenza send`, each compared with what the gateway stored.
 
-use crate::testbed::{Testbed, Upload};
 use anyhow::{Context, Result};
+use trenza_testbed::{Testbed, Upload};
 
 const FILE_BYTES: usize = 4_000_000;
 

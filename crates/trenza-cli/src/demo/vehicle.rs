@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use crate::testbed::{Feed, FeedRate, Service, Testbed};
 use anyhow::Result;
+use trenza_testbed::{Feed, FeedRate, Service, Testbed};
 
 use super::uploader::Uploader;
 

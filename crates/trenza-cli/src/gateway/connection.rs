@@ -10,17 +10,19 @@ use anyhow::{Context, Result, anyhow};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::{debug, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
+use trenza_forward::relay::poll_budget::PollBudget;
+use trenza_forward::service::{NoticeSubscription, Origin, PlainStreams};
+use trenza_wire::connector::{Certificate, RelayHeader, VehicleStreamId};
+use trenza_wire::protocol::{
+    MAX_MESSAGE_LENGTH, Refusal, Request, Stream, is_agent_stop, read_message,
+};
+use trenza_wire::status::{MAX_REPORT_LENGTH, VehicleReport};
+use trenza_wire::upload::Manifest;
 
 use super::Node;
 use super::connectors::UdpFlowRoutes;
 use super::fleet::VehicleLimits;
 use crate::config::{ClassName, Name};
-use crate::connector::protocol::{Certificate, RelayHeader};
-use crate::protocol::{MAX_MESSAGE_LENGTH, Refusal, Request, Stream, is_agent_stop, read_message};
-use crate::relay::poll_budget::PollBudget;
-use crate::service::{NoticeSubscription, Origin, PlainStreams, VehicleStreamId};
-use crate::status::{MAX_REPORT_LENGTH, VehicleReport};
-use crate::upload::Manifest;
 
 /// How soon after a pause of this process a standby connection's vehicle is asked to confirm it.
 const STANDBY_CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);

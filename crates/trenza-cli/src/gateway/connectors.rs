@@ -18,7 +18,12 @@ use anyhow::{Context, Result, anyhow};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use trenza::ServerLimits;
+use trenza_forward::relay::TrafficCounters;
+use trenza_forward::service::Vehicle;
 use trenza_proto::rank_gateways;
+use trenza_wire::connector::RelayHeader;
+use trenza_wire::protocol::{InstanceId, Refusal, Request, Stream};
+use trenza_wire::status::{RemoteConnectorStatus, ServiceStatus};
 
 use self::connector::{Connector, Preference};
 pub use self::dialer::DialSettings;
@@ -29,11 +34,6 @@ use self::resolver::ConnectorName;
 use self::silence_notice::SilenceNotifier;
 use self::window_budget::WindowBudget;
 use crate::config::{ClassName, ConnectorServiceConfig, HostPort, Name};
-use crate::connector::protocol::{InstanceId, RelayHeader};
-use crate::protocol::{Refusal, Request, Stream};
-use crate::relay::TrafficCounters;
-use crate::service::Vehicle;
-use crate::status::{RemoteConnectorStatus, ServiceStatus};
 
 const REMOVED_CONNECTOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -10,23 +10,26 @@ mod table;
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, LazyLock, Mutex, Once};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tokio::sync::Semaphore;
 use tracing::{info, warn};
 use trenza::{LinkStats, PeerIdentity};
+use trenza_forward::service::Vehicle;
+use trenza_linux::state_file::StateFile;
+use trenza_upload::VEHICLE_BUFFER_BUDGET;
+use trenza_wire::status::{
+    NodeStatus, VehicleReport, VehicleState, VehicleStatus, sort_worst_first,
+};
 
 pub use self::cluster::Cluster;
 use self::link_activity::SILENCE_TIMEOUT_MS;
 use self::local_vehicle::{LocalVehicle, SampleContext};
 use self::refusals::Refusals;
 use self::table::{ClusterView, Table};
-use crate::service::Vehicle;
-use crate::state_file::StateFile;
-use crate::status::{NodeStatus, VehicleReport, VehicleState, VehicleStatus, sort_worst_first};
-use crate::upload::VEHICLE_BUFFER_BUDGET;
 
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 /// A longer time between two samples is a pause of this process.

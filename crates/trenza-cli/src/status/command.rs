@@ -3,10 +3,10 @@
 use std::io::Write;
 
 use anyhow::Result;
+use trenza_wire::control_socket::fetch_status;
 
 use super::text;
 use crate::config::{AnyConfig, ConfigArgument};
-use crate::control::fetch_status;
 
 /// The command line of `status`.
 #[derive(clap::Args)]

@@ -17,11 +17,11 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tracing::{info, warn};
+use trenza_linux::listener::{bind_tcp_listener, create_tcp_socket};
+use trenza_wire::status::{NodeStatus, Status, VehicleState, VehicleStatus, count_vehicles};
 
-use super::{
-    NodeStatus, Status, StatusSource, VehicleState, VehicleStatus, count_vehicles, metrics,
-};
-use crate::daemon::listener::{bind_tcp_listener, create_tcp_socket};
+use crate::control::StatusSource;
+use crate::status::metrics;
 
 /// Vehicles in one answer, so that the page's cost does not grow with the fleet.
 const PAGE_LENGTH: usize = 100;

@@ -10,10 +10,10 @@ use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 use prometheus_client::registry::Registry;
 use strum::VariantArray;
 use trenza_wire::control::ServiceState;
-
-use super::{
+use trenza_wire::status::{
     AgentStatus, ConnectionState, ConnectorStatus, CredentialStatus, GatewayStatus, LinkState,
-    ResumableStatus, ServiceStatus, Status, Traffic, TransportStatus, UploadStatus, count_vehicles,
+    LinkStatus, RealtimeStatus, ResumableStatus, ServiceStatus, SpoolStatus, Status, Traffic,
+    TransportStatus, UdpStatus, UploadStatus, VehicleState, count_vehicles,
 };
 
 type Labels = Vec<(&'static str, String)>;
@@ -35,7 +35,7 @@ const TRANSPORT: &[Definition<TransportStatus>] = &[
 ];
 
 #[rustfmt::skip]
-const REALTIME: &[Definition<super::RealtimeStatus>] = &[
+const REALTIME: &[Definition<RealtimeStatus>] = &[
     ("realtime_age_seconds", Gauge, "Age of the oldest unconfirmed realtime byte", |r| r.age_ms / 1000.0),
     ("realtime_late", Gauge, "1 if that age is past the recovery bound, or the feed's service fails", |r| r.late.into()),
     ("realtime_uses_backup", Gauge, "1 if a backup link carries that data", |r| r.uses_backup.into()),
@@ -70,14 +70,14 @@ const TRAFFIC: &[Definition<Traffic>] = &[
 ];
 
 #[rustfmt::skip]
-const UDP: &[Definition<crate::relay::dialer::UdpStatus>] = &[
+const UDP: &[Definition<UdpStatus>] = &[
     ("service_udp_port_utilization", Gauge, "Use of the source ports; flows are refused at 1", |u| u.source_port_utilization),
     ("service_udp_refused_flows", Counter, "Attempts that got no source port", |u| u.refused_flow_count as f64),
     ("service_udp_warnings", Gauge, "Warnings in the service's status", |u| u.warnings.len() as f64),
 ];
 
 #[rustfmt::skip]
-const LINK: &[Definition<super::LinkStatus>] = &[
+const LINK: &[Definition<LinkStatus>] = &[
     ("link_healthy", Gauge, "1 if the link works", |l| (l.state == LinkState::Healthy).into()),
     ("link_undersized", Gauge, "1 if the link passes only small packets", |l| l.undersized.into()),
     ("link_rtt_seconds", Gauge, "Smoothed round-trip time", |l| l.rtt_ms / 1000.0),
@@ -113,7 +113,7 @@ const CONNECTOR: &[Definition<ConnectorStatus>] = &[
 const CONNECTORS: &[Definition<usize>] = &[("connectors", Gauge, "Addresses of connectors", |n| *n as f64)];
 
 #[rustfmt::skip]
-const SPOOL: &[Definition<super::SpoolStatus>] = &[
+const SPOOL: &[Definition<SpoolStatus>] = &[
     ("spool_pending_files", Gauge, "Files without a receipt", |s| s.pending_count as f64),
     ("spool_pending_bytes", Gauge, "Their size", |s| s.pending_bytes as f64),
     ("spool_failed_files", Gauge, "Those whose latest upload failed", |s| s.failed_count as f64),
@@ -132,27 +132,30 @@ const STALLS: &[Definition<u64>] = &[("vehicle_stalls", Counter, "Times that a v
 
 pub fn encode_metrics(status: Status) -> Result<String, fmt::Error> {
     let mut registry = Registry::with_prefix("trenza");
-    registry.register_collector(Box::new(status));
+    registry.register_collector(Box::new(StatusCollector(status)));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry)?;
     Ok(text)
 }
 
-impl Collector for Status {
+#[derive(Debug)]
+struct StatusCollector(Status);
+
+impl Collector for StatusCollector {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let mut writer = MetricWriter(encoder);
-        writer.write_unlabelled(READY, self)?;
-        writer.write_unlabelled(CREDENTIALS, self.credentials())?;
-        let (transport, uploads) = match self {
-            Self::Agent(agent) => {
+        let (status, mut writer) = (&self.0, MetricWriter(encoder));
+        writer.write_unlabelled(READY, status)?;
+        writer.write_unlabelled(CREDENTIALS, status.credentials())?;
+        let (transport, uploads) = match status {
+            Status::Agent(agent) => {
                 writer.write_agent(agent)?;
                 (&agent.transport, &agent.uploads)
             }
-            Self::Gateway(gateway) => {
+            Status::Gateway(gateway) => {
                 writer.write_gateway(gateway)?;
                 (&gateway.transport, &gateway.uploads)
             }
-            Self::Connector(connector) => return writer.write_connector(connector),
+            Status::Connector(connector) => return writer.write_connector(connector),
         };
         writer.write_unlabelled(TRANSPORT, transport)?;
         writer.write_unlabelled(UPLOADS, uploads)
@@ -199,7 +202,7 @@ impl MetricWriter<'_> {
                 .filter(|vehicle| vehicle.connection_count > 0);
             let states = connected.flat_map(|vehicle| {
                 // A silent vehicle's last report still calls its links healthy.
-                let is_silent = vehicle.state == super::VehicleState::Stalled;
+                let is_silent = vehicle.state == VehicleState::Stalled;
                 vehicle.links.iter().map(move |link| {
                     if is_silent {
                         LinkState::Failed

@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 
 use comfy_table::{Table, presets};
 use indicatif::DecimalBytes;
-
-use super::{
+use trenza_wire::status::{
     AgentStatus, ConnectionState, ConnectionStatus, ConnectorStatus, GatewayStatus, LinkState,
-    ServiceStatus, Status, Traffic, UploadStatus,
+    RealtimeStatus, ServiceStatus, Status, Traffic, UploadStatus,
 };
+
+use super::certificates::format_credentials;
 
 const TRAFFIC_COLUMNS: &str = "ACTIVE,FAILED,SENT,RECEIVED";
 
@@ -20,7 +21,7 @@ pub fn format_status(status: &Status) -> String {
         Status::Gateway(gateway) => format_gateway(gateway),
         Status::Connector(connector) => format_connector(connector),
     };
-    sections.push(status.credentials().format_text());
+    sections.push(format_credentials(status.credentials()));
     sections.retain(|section| !section.is_empty());
     sections.join("\n\n")
 }
@@ -92,7 +93,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
     ]
 }
 
-fn format_realtime(realtime: &super::RealtimeStatus) -> String {
+fn format_realtime(realtime: &RealtimeStatus) -> String {
     let mut parts = vec![format!(
         "Realtime: oldest undelivered byte {:.0} ms",
         realtime.age_ms

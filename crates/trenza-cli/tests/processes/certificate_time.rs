@@ -9,8 +9,8 @@ use std::thread::sleep;
 use std::time::{Duration, SystemTime};
 
 use trenza::pki::{Authority, Role};
-use trenza_cli::testbed::{Node, Service, Testbed};
 use trenza_emulator::Direction;
+use trenza_testbed::{Node, Service, Testbed};
 
 use crate::operations::*;
 

@@ -8,8 +8,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use trenza_cli::testbed::{Connection, Feed, FeedEnd, FeedRate, Node, Service, Testbed, wait_for};
 use trenza_emulator::Direction;
+use trenza_testbed::{Connection, Feed, FeedEnd, FeedRate, Node, Service, Testbed, wait_for};
 
 use crate::operations::retry_interrupted;
 use crate::support::{ALL_LINKS, create_testbed, finish_feeds, set_outages, start_testbed};

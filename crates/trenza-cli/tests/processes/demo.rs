@@ -6,7 +6,7 @@ use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use trenza_cli::testbed::{Process, wait_for};
+use trenza_testbed::{Process, wait_for};
 
 use crate::support::PROGRAM;
 

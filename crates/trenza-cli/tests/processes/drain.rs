@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use rustix::process::Signal;
-use trenza_cli::testbed::{Connection, Service, Testbed};
+use trenza_testbed::{Connection, Service, Testbed};
 
 use crate::operations::*;
 

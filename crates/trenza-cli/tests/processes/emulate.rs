@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
-use trenza_cli::testbed::{Process, WAIT_TIMEOUT};
+use trenza_testbed::{Process, WAIT_TIMEOUT};
 
 use crate::operations::retry_interrupted;
 use crate::support::PROGRAM;

@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed};
+use trenza_testbed::{Service, Testbed};
 
 use crate::operations::*;
 

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::net::{TcpListener, TcpStream, UdpSocket};
 
 use toml::toml;
-use trenza_cli::testbed::Service;
+use trenza_testbed::Service;
 
 use crate::namespace::Namespace;
 use crate::operations::*;

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::os::unix::net::UnixStream;
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
-use trenza_cli::testbed::{Node, Process, Service, Testbed, WAIT_TIMEOUT};
+use trenza_testbed::{Node, Process, Service, Testbed, WAIT_TIMEOUT};
 
 use crate::operations::*;
 

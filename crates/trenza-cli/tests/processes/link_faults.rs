@@ -3,8 +3,8 @@
 use std::thread::sleep;
 use std::time::Duration;
 
-use trenza_cli::testbed::{Feed, FeedRate, Service, Testbed, Upload};
 use trenza_emulator::{Direction, RebindMode};
+use trenza_testbed::{Feed, FeedRate, Service, Testbed, Upload};
 
 use crate::support::{ALL_LINKS, finish_feeds, set_outages, start_feeds, start_testbed};
 

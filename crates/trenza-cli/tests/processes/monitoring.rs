@@ -6,8 +6,8 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 use serde_json::Value;
 use toml::toml;
-use trenza_cli::testbed::{Service, WAIT_TIMEOUT};
 use trenza_emulator::Direction;
+use trenza_testbed::{Service, WAIT_TIMEOUT};
 
 use crate::operations::*;
 use crate::support::{PROGRAM, create_testbed};

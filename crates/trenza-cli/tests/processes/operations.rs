@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use serde_json::Value;
-use trenza_cli::testbed::{LinkSpec, Node, Testbed, TestbedConfig, wait_for};
 use trenza_emulator::LinkConfig;
+use trenza_testbed::{LinkSpec, Node, Testbed, TestbedConfig, wait_for};
 
 use crate::support::PROGRAM;
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use toml::toml;
 use trenza::io::{Addresses, DatagramIo, SendBatch, SocketOptions, UdpIo};
-use trenza_cli::testbed::{Feed, FeedRate, Service, Testbed};
+use trenza_testbed::{Feed, FeedRate, Service, Testbed};
 
 use crate::operations::*;
 use crate::socket_addresses::{add_service, bind_listener};

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitOptions, waitpid};
 use socket2::SockRef;
-use trenza_cli::testbed::{Connection, Node, Service, Testbed};
+use trenza_testbed::{Connection, Node, Service, Testbed};
 
 use crate::operations::*;
 use crate::tcp_forwarding::read_to_end;

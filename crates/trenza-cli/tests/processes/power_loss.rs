@@ -14,7 +14,7 @@ use std::process::Command;
 
 use nix::sched::{CloneFlags, unshare};
 use toml::toml;
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use crate::operations::*;
 

@@ -8,8 +8,8 @@ use std::path::Path;
 use rustix::process::Signal;
 use serde_json::Value;
 use toml::toml;
-use trenza_cli::testbed::Service;
 use trenza_emulator::Direction;
+use trenza_testbed::Service;
 
 use crate::operations::{assert_successful_exit, wait_for_status, wait_until};
 use crate::support::{ALL_LINKS, create_testbed, set_outages};

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use toml::toml;
-use trenza_cli::testbed::{Node, Testbed, Upload};
+use trenza_testbed::{Node, Testbed, Upload};
 
 use crate::operations::*;
 use crate::s3::S3Server;

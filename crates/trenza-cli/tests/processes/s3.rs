@@ -6,7 +6,8 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::{Command, Stdio};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -16,7 +17,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::runtime::Runtime;
 use toml::toml;
-use trenza_cli::testbed::{Process, Testbed, Upload, WAIT_TIMEOUT};
+use trenza_testbed::{Process, Testbed, Upload, WAIT_TIMEOUT};
 
 use crate::operations::*;
 use crate::uploads::finish_on_other_gateway;

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use socket2::SockRef;
 use toml::toml;
-use trenza_cli::testbed::{PortTableGuard, Service, Testbed, WAIT_TIMEOUT};
+use trenza_testbed::{PortTableGuard, Service, Testbed, WAIT_TIMEOUT};
 
 use crate::gateway_choice::{spawn_with_hosts_file, write_hosts_file};
 use crate::namespace::Namespace;

@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::Testbed;
 use trenza_emulator::LinkConfig;
+use trenza_testbed::Testbed;
 
 use crate::operations::*;
 use crate::uploads::changed_files::overwrite_byte;

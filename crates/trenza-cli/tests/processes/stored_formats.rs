@@ -5,7 +5,7 @@ use std::fs;
 use std::process::Command;
 
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed};
+use trenza_testbed::{Service, Testbed};
 
 use crate::operations::*;
 

@@ -1,7 +1,7 @@
 //! Defaults and checks that several topics share.
 
-use trenza_cli::testbed::{Feed, FeedRate, LinkSpec, Service, Testbed, TestbedConfig, wait_for};
 use trenza_emulator::Direction;
+use trenza_testbed::{Feed, FeedRate, LinkSpec, Service, Testbed, TestbedConfig, wait_for};
 
 pub const ALL_LINKS: [usize; 4] = [0, 1, 2, 3];
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_trenza");

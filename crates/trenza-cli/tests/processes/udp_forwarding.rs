@@ -10,10 +10,8 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{
-    Feed, FeedRate, Node, Process, Service, Testbed, WAIT_TIMEOUT, wait_for,
-};
 use trenza_emulator::{Direction, LinkConfig, RebindMode};
+use trenza_testbed::{Feed, FeedRate, Node, Process, Service, Testbed, WAIT_TIMEOUT, wait_for};
 
 use crate::operations::*;
 use crate::support::{ALL_LINKS, create_testbed, set_outages, start_feeds};

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Node, Process, Testbed, Upload};
+use trenza_testbed::{Node, Process, Testbed, Upload};
 
 use crate::operations::*;
 

@@ -4,8 +4,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use toml::toml;
-use trenza_cli::testbed::{Feed, FeedRate, LinkSpec, Service, Testbed, TestbedConfig};
 use trenza_emulator::{Direction, LinkConfig};
+use trenza_testbed::{Feed, FeedRate, LinkSpec, Service, Testbed, TestbedConfig};
 
 use crate::operations::*;
 use crate::support::{PROGRAM, finish_feeds};

@@ -7,8 +7,8 @@ use anyhow::{Result, ensure};
 use async_trait::async_trait;
 use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio_util::task::AbortOnDropHandle;
-use trenza_cli::testbed::Node;
 use trenza_proto::Class;
+use trenza_testbed::Node;
 
 use super::credentials::SERVER_NAME;
 use super::tcp::{Dialer, TcpClient, spawn_acceptor};

@@ -6,8 +6,7 @@ use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use trenza::Connection;
-
-use crate::protocol::{Request, Stream};
+use trenza_wire::protocol::{Request, Stream};
 
 /// A connection is retired once its last lease is dropped.
 #[derive(Clone)]

@@ -15,7 +15,12 @@ use std::time::{Duration, Instant};
 use futures_util::future::OptionFuture;
 use tokio::net::TcpStream;
 use trenza::Connection;
+use trenza_forward::relay::stream::ByteSender;
+use trenza_forward::relay::udp::DeadlineExceeded;
+use trenza_forward::service::DelayNotice;
 use trenza_wire::control::ServiceState;
+use trenza_wire::protocol::Refusal;
+use trenza_wire::status::SessionState;
 
 use self::input::SocketInput;
 use self::marker::FeedMarker;
@@ -24,11 +29,6 @@ use self::sender::FeedSender;
 use self::service_delay::ServiceDelay;
 use super::Forward;
 use crate::config::{ClassName, Protocol};
-use crate::protocol::Refusal;
-use crate::relay::stream::ByteSender;
-use crate::relay::udp::DeadlineExceeded;
-use crate::service::DelayNotice;
-use crate::status::SessionState;
 
 /// How long a forward has had a working connection before a delay is attributed to the backend.
 const BACKEND_DELAY: Duration = Duration::from_secs(2);

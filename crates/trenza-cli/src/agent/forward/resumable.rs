@@ -11,16 +11,15 @@ use trenza::resumable::{
     Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
 };
 use trenza::{ReadExactError, RecvStream};
+use trenza_forward::relay::tcp::ProgramSocket;
+use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
+use trenza_wire::status::SessionState;
 
 use super::Forward;
 use super::feed::FeedFlow;
 use super::tcp::relay_socket;
 use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer};
 use crate::config::ForwardConfig;
-use crate::connector::protocol::InstanceId;
-use crate::protocol::{Refusal, Request, encode_message};
-use crate::relay::tcp::ProgramSocket;
-use crate::status::SessionState;
 
 pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
 /// After a pause of a connector, each gateway hears it and ends its notice within this time.

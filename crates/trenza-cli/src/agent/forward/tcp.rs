@@ -5,15 +5,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use tokio::net::TcpListener;
+use trenza_forward::relay::poll_budget::PollBudget;
+use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
+use trenza_forward::relay::tcp::{ClientTable, ProgramSocket, relay};
+use trenza_linux::listener::accept_with_retry;
+use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request, Stream};
 
 use super::Forward;
 use super::feed::FeedFlow;
 use crate::agent::dialer::ACQUIRE_TIMEOUT;
-use crate::daemon::listener::accept_with_retry;
-use crate::protocol::{AGENT_STOP_REASON, Refusal, Request, Stream};
-use crate::relay::poll_budget::PollBudget;
-use crate::relay::stream::{ByteReceiver, ByteSender};
-use crate::relay::tcp::{ClientTable, ProgramSocket, relay};
 
 /// How long a complete message waits for a gateway or a connector. Its client may have closed, and
 /// would not see a reset. An open stream survives an outage of the same length.

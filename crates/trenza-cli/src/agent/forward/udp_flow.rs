@@ -14,18 +14,20 @@ use tokio_util::sync::CancellationToken;
 use tracing::warn;
 use trenza::resumable::{Session, StreamKind};
 use trenza::{Connection, StreamId};
+use trenza_forward::relay::udp::{
+    self, Backlog, DatagramSocket, DeadlineExceeded, EarlyInput, Flow, FlowSocket, Peer,
+    QueueBudget, ResumableFlow,
+};
+use trenza_wire::backoff::Backoff;
+use trenza_wire::protocol::{
+    EXPIRY_CODE, Request, ResumePoint, Stream, UdpRequest, find_error_code,
+};
+use trenza_wire::status::SessionState;
 
 use self::flow_table::{FlowTable, MAX_FLOW_COUNT, NewFlow, TICK_INTERVAL};
 use super::Forward;
 use super::feed::FeedFlow;
 use super::resumable::SHUTDOWN_REASON;
-use crate::backoff::Backoff;
-use crate::protocol::{EXPIRY_CODE, Request, ResumePoint, Stream, UdpRequest, find_error_code};
-use crate::relay::udp::{
-    self, Backlog, DatagramSocket, DeadlineExceeded, EarlyInput, Flow, FlowSocket, Peer,
-    QueueBudget, ResumableFlow,
-};
-use crate::status::SessionState;
 
 /// Longest delay before a flow that failed tries again.
 const MAX_REOPEN_DELAY: Duration = Duration::from_secs(3);

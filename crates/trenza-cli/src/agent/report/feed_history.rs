@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::status::{FeedStatus, Resumption, Stall};
+use trenza_wire::status::{FeedStatus, Resumption, Stall};
 
 const MAX_STALL_COUNT: usize = 5;
 /// The feed's age is the maximum of this period, so that a feed near the bound does not flap.

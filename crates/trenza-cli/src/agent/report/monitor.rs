@@ -4,17 +4,17 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use trenza::{InterfaceTraffic, LinkHealth, LinkStats};
+use trenza_forward::relay::read_boot_time;
+use trenza_wire::status::{
+    AgentLinkStatus, CredentialStatus, LinkState, LinkStatus, LinkUsage, MonthlyUsage,
+    VehicleLinkStatus, VehicleReport,
+};
 
 use super::drop_meter::{DatagramCounts, DropMeter};
 use super::feed_history::FeedHistory;
 use super::usage::UsageMeter;
 use crate::agent::Agent;
 use crate::config::{ClassName, LinkConfig};
-use crate::relay::read_boot_time;
-use crate::status::{
-    AgentLinkStatus, CredentialStatus, LinkState, LinkStatus, LinkUsage, MonthlyUsage,
-    VehicleLinkStatus, VehicleReport,
-};
 
 /// The time constant of the links' average rates.
 const RATE_PERIOD: Duration = Duration::from_secs(2);

@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use time::OffsetDateTime;
+use trenza_wire::status::{LinkUsage, MonthlyUsage};
 
 use crate::config::Name;
-use crate::status::{LinkUsage, MonthlyUsage};
 
 /// A crash loses the bytes of at most this time. A shorter one would wear a vehicle's flash memory.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);

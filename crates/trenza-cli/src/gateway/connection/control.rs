@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 
 use anyhow::{Result, ensure};
+use trenza_forward::service::StateSource;
 use trenza_wire::control::{Message, Subject};
+use trenza_wire::protocol::{ControlStream, Stream};
 
 use crate::config::Name;
 use crate::gateway::Node;
-use crate::protocol::{ControlStream, Stream};
-use crate::service::StateSource;
 
 /// Bounds the memory that one stream can make a gateway use.
 const MAX_SUBSCRIPTION_COUNT: usize = 256;

@@ -7,9 +7,8 @@ use anyhow::{Context, Result};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::debug;
 use trenza::Connection;
-
-use crate::connector::protocol::ConfirmationRequest;
-use crate::protocol::{MAX_MESSAGE_LENGTH, Stream, read_message};
+use trenza_wire::connector::ConfirmationRequest;
+use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, Stream, read_message};
 
 /// Those of one connector, by the ID of the connection to it.
 #[derive(Default)]

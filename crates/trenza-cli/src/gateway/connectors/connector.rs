@@ -19,20 +19,20 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use trenza::{Class, Connection, ConnectionError};
+use trenza_forward::relay::udp;
+use trenza_forward::service::{DelayNotice, StateSource};
+use trenza_wire::backoff::Backoff;
+use trenza_wire::connector::{
+    Announcement, CLOSE_CODE_STOPPING, GatewayRequest, MAX_MESSAGE_LENGTH, RelayHeader,
+};
+use trenza_wire::protocol::{InstanceId, Stream, read_message};
+use trenza_wire::status::{ConnectionState, RemoteConnectorStatus};
 
 use super::confirmation::Responders;
 use super::dialer::{
     CONNECT_TIMEOUT, ConnectorDialer, DialSettings, SharedAddress, Traffic, WatchedInstance,
 };
-use crate::backoff::Backoff;
 use crate::config::Name;
-use crate::connector::protocol::{
-    Announcement, CLOSE_CODE_STOPPING, GatewayRequest, InstanceId, MAX_MESSAGE_LENGTH, RelayHeader,
-};
-use crate::protocol::{Stream, read_message};
-use crate::relay::udp;
-use crate::service::{DelayNotice, StateSource};
-use crate::status::{ConnectionState, RemoteConnectorStatus};
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);

@@ -16,15 +16,13 @@ use trenza::{
     Class, ClientConfig, Connection, CredentialSource, Endpoint, LinkConfig, LinkSource,
     PeerIdentity, TransportConfig,
 };
+use trenza_forward::service::DelayNotices;
 use trenza_proto::tls::PeerRoles;
+use trenza_wire::connector::{Announcement, GatewayRequest, MAX_MESSAGE_LENGTH, adapt_transport};
+use trenza_wire::protocol::{InstanceId, Stream, read_message};
 
 use super::window_budget::SMALL_STREAM_WINDOW;
 use crate::config::Name;
-use crate::connector::protocol::{
-    Announcement, GatewayRequest, InstanceId, MAX_MESSAGE_LENGTH, adapt_transport,
-};
-use crate::protocol::{Stream, read_message};
-use crate::service::DelayNotices;
 
 /// Covers a handshake that loses two packets.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use anyhow::{Result, anyhow};
 use trenza::resumable::CODE_PEER_GONE;
 use trenza::{ConnectionError, RecvStream, SendStream, StreamSink};
+use trenza_forward::relay::TrafficCounters;
+use trenza_forward::relay::stream::{ByteReceiver, confirm_stream};
 use trenza_proto::resumable::STREAM_RESET_CODES;
+use trenza_wire::protocol::{Stream, find_error_code, is_agent_stop};
 
 use super::plain_udp::ReplyExpiry;
-use crate::protocol::{Stream, find_error_code, is_agent_stop};
-use crate::relay::TrafficCounters;
-use crate::relay::stream::{ByteReceiver, confirm_stream};
 
 struct CountingSink<S> {
     sink: S,

@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use tokio::time::sleep;
 use trenza::{Connection, SendStream};
+use trenza_forward::relay::udp::{estimate_rtt, read_clock};
 use trenza_proto::Instant;
+use trenza_wire::protocol::UdpRequest;
 
 use crate::config::Name;
-use crate::protocol::UdpRequest;
-use crate::relay::udp::{estimate_rtt, read_clock};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 

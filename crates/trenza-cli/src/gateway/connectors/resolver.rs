@@ -7,11 +7,11 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tracing::warn;
+use trenza_wire::status::{ConnectionState, RemoteConnectorStatus};
 
 use super::connector::Connector;
 use super::dialer::DialSettings;
 use crate::config::HostPort;
-use crate::status::{ConnectionState, RemoteConnectorStatus};
 
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -7,8 +7,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 
 use trenza::ServerLimits;
-
-use crate::connector::protocol::STREAM_WINDOW;
+use trenza_wire::connector::STREAM_WINDOW;
 
 /// The window of the other plain streams. It allows 130 Mbit/s at 2 ms RTT.
 pub const SMALL_STREAM_WINDOW: u64 = 32 << 10;

@@ -21,15 +21,15 @@ use trenza::{
     CLOSE_CODE_UNAUTHORIZED, Class, ClientConfig, Connection, CredentialSource, Endpoint,
     LinkConfig, LinkSource, PeerIdentity, PeerRoles, PeerVerifier,
 };
+use trenza_linux::state_file::StateFile;
+use trenza_upload::{StoreClaim, StoreClaims, StoreId};
+use trenza_wire::backoff::Backoff;
+use trenza_wire::protocol::{read_message, write_message};
+use trenza_wire::status::{NodeStatus, VehicleStatus};
 
 use super::clock_offset::ClockOffset;
 use super::{Fleet, read_clock_ms};
-use crate::backoff::Backoff;
 use crate::config::{GatewayConfig, HostPort};
-use crate::protocol::{read_message, write_message};
-use crate::state_file::StateFile;
-use crate::status::{NodeStatus, VehicleStatus};
-use crate::upload::{StoreClaim, StoreClaims, StoreId};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);

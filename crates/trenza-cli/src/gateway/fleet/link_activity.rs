@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
+use trenza_wire::status::{LinkState, LinkStatus, VehicleLinkStatus};
+
 use super::SAMPLE_INTERVAL;
-use crate::status::{LinkState, LinkStatus, VehicleLinkStatus};
 
 /// The transport does not detect a link's failure while the gateway has nothing to send. An agent probes
 /// each link in use at least every 2 s, so this much silence means that the link has failed.

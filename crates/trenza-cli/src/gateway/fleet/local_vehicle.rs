@@ -3,6 +3,10 @@
 use std::sync::Arc;
 
 use trenza_wire::control::ServiceState;
+use trenza_wire::status::{
+    LinkStatus, MAX_TIME_MS, Resumption, VehicleLinkStatus, VehicleReport, VehicleState,
+    VehicleStatus,
+};
 
 use super::Registration;
 use super::clock_offset::ClockOffset;
@@ -11,10 +15,7 @@ use super::restart_stall::{add_restart_stall, find_interruption};
 use super::table::{
     OVERDUE_REPORT_REASON, REFRESH_INTERVAL_MS, REPORT_RETENTION_MS, SILENCE_REASON,
 };
-use crate::status::{
-    LinkStatus, MAX_TIME_MS, Resumption, VehicleLinkStatus, VehicleReport, VehicleState,
-    VehicleStatus, describe_expiry,
-};
+use crate::status::describe_expiry;
 
 /// A report that is overdue by this time no longer describes the vehicle.
 const REPORT_TIMEOUT_MS: i64 = 10_000;

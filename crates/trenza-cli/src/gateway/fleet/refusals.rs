@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crate::status::{VehicleState, VehicleStatus, sanitize_text};
+use trenza_wire::status::{VehicleState, VehicleStatus, sanitize_text};
 
 /// A refused agent's backoff reaches about 30 s. This period outlasts one lost attempt.
 const RETENTION_MS: i64 = 90_000;

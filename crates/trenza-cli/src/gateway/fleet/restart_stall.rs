@@ -3,7 +3,7 @@
 //! An agent knows only its own uptime, and a vehicle's clock may be wrong. The stall's start
 //! therefore comes from the gateway's record of the previous process, and its end from the new one.
 
-use crate::status::{Resumption, Stall, VehicleReport, VehicleStatus};
+use trenza_wire::status::{Resumption, Stall, VehicleReport, VehicleStatus};
 
 /// A vehicle whose agent was off for this long was parked, which has ended its feed.
 const MIN_PARKED_DURATION_MS: i64 = 600_000;

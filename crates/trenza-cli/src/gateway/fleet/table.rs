@@ -4,8 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use trenza_wire::control::ServiceState;
-
-use crate::status::{NodeStatus, VehicleState, VehicleStatus};
+use trenza_wire::status::{NodeStatus, VehicleState, VehicleStatus};
 
 /// A node writes each of its vehicles' status at least this often. Reports come slightly sooner.
 pub const REFRESH_INTERVAL_MS: i64 = 6000;
@@ -334,7 +333,7 @@ mod tests {
     #[test]
     fn a_delayed_report_does_not_replace_its_successor() {
         let vehicles = [(2, Offline, 50), (1, Healthy, 60)].map(|(sequence, state, time_s)| {
-            let report = crate::status::VehicleReport {
+            let report = trenza_wire::status::VehicleReport {
                 sequence,
                 ..Default::default()
             };

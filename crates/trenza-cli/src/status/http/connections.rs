@@ -11,9 +11,8 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
-
-use crate::daemon::descriptors::Priority;
-use crate::daemon::listener::accept_with_retry;
+use trenza_linux::descriptors::Priority;
+use trenza_linux::listener::accept_with_retry;
 
 /// A further connection closes the oldest, so that idle ones cannot block a health check.
 const MAX_CONNECTION_COUNT: usize = 128;

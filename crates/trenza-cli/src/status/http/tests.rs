@@ -1,9 +1,10 @@
 use std::process::Command;
 
-use super::*;
-use crate::status::{
+use trenza_wire::status::{
     GatewayStatus, LinkState, VehicleLinkStatus, VehicleState, VehicleStatus, sort_worst_first,
 };
+
+use super::*;
 
 const VEHICLE_COUNT: usize = 2400;
 const MARKUP_NAME: &str = "<img src=x>";

@@ -1,7 +1,8 @@
 //! The nodes and vehicles in a gateway's text report.
 
+use trenza_wire::status::{NodeStatus, VehicleStatus, count_vehicles};
+
 use super::format_table;
-use crate::status::{NodeStatus, VehicleStatus, count_vehicles};
 
 /// The text report lists only the worst vehicles.
 const MAX_VEHICLE_ROWS: usize = 50;

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed};
+use trenza_testbed::{Service, Testbed};
 
 use crate::operations::*;
 

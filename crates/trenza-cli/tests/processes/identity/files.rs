@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use trenza_cli::testbed::{Node, Testbed};
+use trenza_testbed::{Node, Testbed};
 
 use crate::operations::*;
 

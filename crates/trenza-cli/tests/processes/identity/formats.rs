@@ -1,6 +1,6 @@
 //! Credential files as other tools write them.
 
-use trenza_cli::testbed::Service;
+use trenza_testbed::Service;
 
 use super::files::*;
 use crate::operations::*;

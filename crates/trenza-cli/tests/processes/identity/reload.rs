@@ -9,8 +9,8 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use toml::toml;
 use trenza::{ClientConfig, CredentialFiles, Endpoint};
-use trenza_cli::testbed::{Service, Testbed};
 use trenza_proto::tls::encode_pem_sections;
+use trenza_testbed::{Service, Testbed};
 
 use super::files::*;
 use crate::operations::*;
@@ -258,7 +258,7 @@ async fn only_the_periodic_check_saves_a_reloaded_list() {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     };
-    (tokio::time::timeout(trenza_cli::testbed::WAIT_TIMEOUT, wait_until_saved).await).unwrap();
+    (tokio::time::timeout(trenza_testbed::WAIT_TIMEOUT, wait_until_saved).await).unwrap();
 }
 
 #[test]

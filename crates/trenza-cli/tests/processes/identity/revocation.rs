@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use trenza_cli::testbed::{Service, Testbed};
+use trenza_testbed::{Service, Testbed};
 
 use super::files::*;
 use crate::operations::*;

@@ -1,6 +1,6 @@
 //! A certificate has exactly one role and one name.
 
-use trenza_cli::testbed::Service;
+use trenza_testbed::Service;
 
 use super::files::*;
 use crate::operations::*;

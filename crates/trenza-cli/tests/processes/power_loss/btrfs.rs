@@ -1,6 +1,6 @@
 //! The upgrade of a btrfs spool from 6fe6360, whose log identifies no mount and so rules out no power loss.
 
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::Mount;
 use super::overlayfs::{assert_only_unlogged_file_is_marked, convert_to_released_log};

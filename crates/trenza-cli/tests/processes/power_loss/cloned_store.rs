@@ -1,6 +1,6 @@
 //! A store's disk is cloned by blocks while the gateway cannot write a generation.
 
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::Mount;
 use super::spool_disk::run_script;

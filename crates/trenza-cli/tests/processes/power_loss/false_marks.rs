@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::spool_disk::{run_script, wait_for_log_line};
 use super::{Mount, start_spool_testbed};

@@ -4,7 +4,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
-use trenza_cli::testbed::Upload;
+use trenza_testbed::Upload;
 
 use super::Mount;
 use crate::operations::*;

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::spool_disk::run_script;
 use super::{Mount, start_spool_testbed};

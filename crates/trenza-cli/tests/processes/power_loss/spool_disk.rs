@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::{Mount, start_spool_testbed};
 use crate::operations::*;

@@ -1,13 +1,14 @@
 //! An S3 store that is slow or silent, or holds archived objects. The server is a mock.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::extract::Request;
 use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
 use tokio::runtime::Runtime;
-use trenza_cli::testbed::{Service, Testbed, Upload};
+use trenza_testbed::{Service, Testbed, Upload};
 
 use super::start_s3_nodes;
 use crate::operations::*;

@@ -105,7 +105,7 @@ fn open_and_new_flows_leave_an_address_only_once_its_host_is_silent() {
             })
         };
         let find_instance = |client, tag| {
-            trenza_cli::testbed::wait_for("a datagram", || Ok(send_sample(client, tag))).unwrap()
+            trenza_testbed::wait_for("a datagram", || Ok(send_sample(client, tag))).unwrap()
         };
         let [open, new] = [(); 2].map(|()| bind_socket((testbed.ip(), 0).into()));
         let index = find_instance(&open, 0);

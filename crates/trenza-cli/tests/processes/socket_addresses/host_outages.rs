@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, UdpSocket};
 use std::thread::sleep;
 
-use trenza_cli::testbed::wait_for;
+use trenza_testbed::wait_for;
 
 use super::*;
 

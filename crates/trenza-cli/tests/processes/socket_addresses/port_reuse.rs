@@ -5,7 +5,7 @@ use std::net::UdpSocket;
 use std::ops::Range;
 use std::thread::sleep;
 
-use trenza_cli::testbed::Node;
+use trenza_testbed::Node;
 
 use super::*;
 use crate::udp_forwarding::receive_datagram;

@@ -5,11 +5,12 @@ use std::io::Write;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use toml::toml;
-use trenza_cli::testbed::{Node, Service, Testbed};
+use trenza_testbed::{Node, Service, Testbed};
 
 use super::{create_spool_testbed, read_saved_files};
 use crate::operations::*;
@@ -105,7 +106,7 @@ fn a_file_that_is_exchanged_with_a_link_does_not_reveal_the_target() {
     let script = "touch --no-dereference --date=@1 ../key * .[0-9]*";
     run_successfully(Command::new("sh").args(["-c", script]).current_dir(&spool));
     let is_done = AtomicBool::new(false);
-    let deadline = std::time::Instant::now() + trenza_cli::testbed::WAIT_TIMEOUT;
+    let deadline = std::time::Instant::now() + trenza_testbed::WAIT_TIMEOUT;
     let paths = Vec::from_iter(
         names
             .iter()

@@ -7,7 +7,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use rustix::process::Signal;
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::{create_spool_testbed, read_saved_files, wait_for_saved_files};
 use crate::operations::*;

@@ -6,8 +6,8 @@ use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
 use rustix::process::Signal;
-use trenza_cli::testbed::{Process, Testbed, wait_for};
 use trenza_emulator::LinkConfig;
+use trenza_testbed::{Process, Testbed, wait_for};
 
 use crate::operations::*;
 

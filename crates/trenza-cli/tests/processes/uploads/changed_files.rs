@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::process::Signal;
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use crate::operations::*;
 

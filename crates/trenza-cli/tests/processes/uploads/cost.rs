@@ -1,10 +1,9 @@
 //! What a fleet's uploads cost a gateway. With `--ignored --nocapture` these print the figures in
 //! docs/uploads.md.
 
-use std::fs;
 use std::io::{Read, Write};
-use std::thread;
 use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use rustix::fs::{Advice, fadvise};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,7 +11,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use sha2::{Digest, Sha256};
 use toml::toml;
-use trenza_cli::testbed::{Feed, FeedRate, Node, Service, Testbed};
+use trenza_testbed::{Feed, FeedRate, Node, Service, Testbed};
 
 use super::request_upload;
 use crate::operations::*;

@@ -16,7 +16,7 @@ use std::process::Command;
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Node, Service, Testbed, Upload};
+use trenza_testbed::{Node, Service, Testbed, Upload};
 
 use super::{find_upload_gateway, list_files, wait_for_parts};
 use crate::operations::*;

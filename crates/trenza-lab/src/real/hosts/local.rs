@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use trenza_cli::testbed::Process;
+use trenza_testbed::Process;
 
 use super::RunDirectory;
 use super::check::merge_records;

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::Node;
+use trenza_testbed::Node;
 
 use super::application::Application;
 use super::config::format_path;

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use toml::{Table, toml};
-use trenza_cli::testbed::Node;
 use trenza_proto::pki::{Authority, Role};
+use trenza_testbed::Node;
 
 use super::ProgramOptions;
 use super::links::get_link_address;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use tempfile::TempDir;
-use trenza_cli::testbed::wait_for;
+use trenza_testbed::wait_for;
 
 use super::*;
 use crate::plan::FlowId;

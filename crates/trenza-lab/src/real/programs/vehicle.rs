@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use trenza::Endpoint;
 use trenza_cli::embedded::{is_running, start_agent};
-use trenza_cli::testbed::Node;
+use trenza_testbed::Node;
 
 use super::application::Application;
 use super::links::{MemoryLink, Outbox, get_link_address};

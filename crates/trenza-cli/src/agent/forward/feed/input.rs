@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::os::fd::RawFd;
 use std::time::Instant;
 
-use crate::relay::tcp::{count_unread_bytes, read_tcp_info};
+use trenza_forward::relay::tcp::{count_unread_bytes, read_tcp_info};
 
 /// A socket that holds this many bytes and receives no more is taken to have blocked its program.
 const FULL_LENGTH: u64 = 32 << 10;

@@ -8,8 +8,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
-
-use crate::relay::read_boot_time;
+use trenza_forward::relay::read_boot_time;
 
 /// A blocked disk delays a feed's first bytes by this time.
 const STORE_TIMEOUT: Duration = Duration::from_millis(100);

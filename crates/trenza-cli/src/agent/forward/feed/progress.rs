@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::protocol::Refusal;
+use trenza_wire::protocol::Refusal;
 
 /// A program that has more to send does so within this time, after a reset too.
 const INPUT_TIMEOUT: Duration = Duration::from_secs(15);

@@ -1,9 +1,9 @@
 //! Tells a feed when a program's TCP connection sends, and when it has no more to send.
 
 use anyhow::Result;
+use trenza_forward::relay::stream::ByteSender;
 
 use super::FeedFlow;
-use crate::relay::stream::ByteSender;
 
 pub struct FeedSender<'a, 'b, S> {
     pub sender: &'a mut S,

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::service::NOTICE_INTERVAL;
+use trenza_forward::service::NOTICE_INTERVAL;
 
 /// It outlasts the loss of one notice.
 const NOTICE_TIMEOUT: Duration = NOTICE_INTERVAL.saturating_mul(5).checked_div(2).unwrap();

@@ -2,13 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
-
-use crate::relay::udp::{Peer, QueueReceiver, QueueSender};
+use trenza_forward::relay::udp::{Peer, QueueReceiver, QueueSender};
 
 /// The interval between calls of [`FlowTable::advance_time`].
 pub const TICK_INTERVAL: Duration = Duration::from_secs(1);

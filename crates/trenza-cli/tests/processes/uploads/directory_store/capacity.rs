@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use toml::toml;
-use trenza_cli::testbed::{Testbed, Upload};
+use trenza_testbed::{Testbed, Upload};
 
 use super::{consume_uploads, start_traced_gateway, start_with_small_store};
 use crate::operations::*;

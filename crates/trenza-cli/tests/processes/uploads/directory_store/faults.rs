@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed, Upload};
+use trenza_testbed::{Service, Testbed, Upload};
 
 use super::{run_shell, run_store_command, start_traced_gateway};
 use crate::operations::*;

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use toml::toml;
-use trenza_cli::testbed::{Node, Service, Testbed};
+use trenza_testbed::{Node, Service, Testbed};
 
 use super::{run_beside_gateway, run_shell, start_in_mount_namespace, start_wrapped_gateway};
 use crate::operations::*;

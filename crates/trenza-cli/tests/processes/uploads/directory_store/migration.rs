@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::time::UNIX_EPOCH;
 
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::identity::{assert_upload_refused, assert_upload_saved, run_concurrently};
 use super::{run_shell, run_store_command};

@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use super::identity::{
     assert_upload_refused, assert_upload_saved, run_concurrently, wait_for_store_error,

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use trenza_cli::testbed::{Service, Upload};
+use trenza_testbed::{Service, Upload};
 
 use super::identity::{assert_upload_refused, run_concurrently, wait_for_store_error};
 use super::start_traced_gateway;

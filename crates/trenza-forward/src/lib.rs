@@ -1,0 +1,9 @@
+//! TCP and UDP forwarding: the relays of both ends, and the connections to services.
+
+#![allow(
+    missing_docs,
+    reason = "only the programs of this workspace use the crate"
+)]
+
+pub mod relay;
+pub mod service;

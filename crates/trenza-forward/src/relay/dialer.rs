@@ -1,0 +1,142 @@
+//! Connects to a service without delaying the caller's thread (journal/service-connections.md).
+
+mod addresses;
+mod destinations;
+mod dispatcher;
+mod host_probes;
+mod queue;
+mod sources;
+mod udp_status;
+
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use socket2::Socket;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+use trenza_wire::values::HostPort;
+
+use self::addresses::AddressCache;
+pub use self::destinations::{Destinations, SocketHistory, Verdict};
+use self::dispatcher::Dispatcher;
+pub use self::dispatcher::WindowSlot;
+use self::host_probes::HostProbes;
+use self::sources::Sources;
+pub use self::sources::{bind_source, list_ephemeral_ports};
+use super::udp::ports::UdpSource;
+pub use super::udp::ports::{PortLease, UdpSources};
+
+/// For a name's first lookup, and for a service that accepts no connection.
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Threads that search for one service's source ports at a time.
+const THREAD_COUNT: usize = 2;
+/// Vehicles are hashed to queues that take turns, so that one's burst delays few of the others.
+const QUEUE_COUNT: usize = 256;
+
+/// Clones share the service's resolved addresses and source ports.
+#[derive(Clone)]
+pub struct ServiceDialer {
+    addresses: Arc<AddressCache>,
+    /// Only for UDP.
+    pub destinations: Arc<Destinations>,
+    host_probes: Arc<tokio::sync::Mutex<HostProbes>>,
+    sources: Arc<Sources>,
+    dispatcher: Arc<Dispatcher>,
+    threads: Arc<Semaphore>,
+    queues: Arc<[Semaphore; QUEUE_COUNT]>,
+}
+
+impl ServiceDialer {
+    /// With no `source_addresses` of the service's address family, the kernel chooses the source.
+    pub fn new(
+        address: &HostPort,
+        source_addresses: &[IpAddr],
+        udp_sources: &Arc<UdpSources>,
+    ) -> Self {
+        Self {
+            addresses: Arc::new(AddressCache::new(address.clone())),
+            destinations: Arc::default(),
+            host_probes: Arc::default(),
+            sources: Arc::new(Sources::new(source_addresses, udp_sources)),
+            dispatcher: Arc::default(),
+            threads: Arc::new(Semaphore::new(THREAD_COUNT)),
+            queues: Arc::new(std::array::from_fn(|_| Semaphore::new(THREAD_COUNT))),
+        }
+    }
+
+    pub fn with_reply_timeout(mut self, reply_timeout: Option<Duration>) -> Self {
+        self.destinations = Arc::new(Destinations::new(reply_timeout));
+        self
+    }
+
+    /// Returns a socket that is connected to the best address of the service, and that address.
+    pub async fn connect_udp(
+        &self,
+        vehicle_name: &str,
+    ) -> io::Result<(Socket, SocketAddr, PortLease)> {
+        let addresses = self.resolve_addresses().await?;
+        let mut last_error = ErrorKind::AddrNotAvailable.into();
+        for address in self.destinations.rank_addresses(Instant::now(), &addresses) {
+            let result = match self.attempt_udp(vehicle_name, address).await {
+                Err(error) if is_local_limit(&error) => return Err(error),
+                result => result,
+            };
+            (self.destinations).record_open_result(Instant::now(), address, result.is_err());
+            match result {
+                Ok(source) => return Ok((source.socket, address, source.port)),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        timeout(CONNECT_TIMEOUT, self.addresses.resolve()).await?
+    }
+
+    async fn attempt_udp(&self, vehicle_name: &str, address: SocketAddr) -> io::Result<UdpSource> {
+        let name = vehicle_name.to_owned();
+        let open = move |sources: &Sources| sources.connect_udp(&name, address);
+        self.open_socket(vehicle_name, open).await
+    }
+
+    /// Uses another thread, because the kernel's search for a free port can take milliseconds.
+    async fn open_socket<T: Send + 'static>(
+        &self,
+        vehicle_name: &str,
+        open: impl FnOnce(&Sources) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let hash = hash_name(vehicle_name);
+        let Self {
+            sources,
+            threads,
+            queues,
+            ..
+        } = self.clone();
+        // The caller's own task could wait for its poll budget while it holds a permit.
+        let task = tokio::spawn(async move {
+            let _queue_permit = queues[hash as usize % QUEUE_COUNT].acquire().await;
+            let thread_permit = threads.acquire_owned().await;
+            tokio::task::spawn_blocking(move || {
+                let _thread_permit = thread_permit;
+                open(&sources)
+            })
+            .await?
+        });
+        AbortOnDropHandle::new(task).await?
+    }
+}
+
+fn hash_name(vehicle_name: &str) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(vehicle_name)
+}
+
+/// Whether `error` is a limit of this process or of one vehicle, which says nothing about the service.
+pub fn is_local_limit(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::QuotaExceeded
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}

@@ -1,0 +1,242 @@
+//! Makes the attempts of a service's [`ConnectionQueue`], in one task that runs while streams wait.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{sleep, timeout};
+use trenza_linux::descriptors::{Priority, check_descriptor};
+
+use super::queue::{AttemptResult, ConnectionQueue, Failure};
+use super::sources::Sources;
+use super::{CONNECT_TIMEOUT, ServiceDialer, hash_name};
+use crate::relay::tcp::read_tcp_info;
+
+/// The resolution of the queue's timers.
+const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A service is overloaded from when a stream has waited this long until none waits.
+const OVERLOAD_DELAY: Duration = Duration::from_secs(2);
+const TCP_SYN_SENT: u8 = 2;
+
+type Waiter = oneshot::Sender<io::Result<(std::net::TcpStream, WindowSlot)>>;
+
+#[derive(Default)]
+pub struct Dispatcher {
+    queue: Mutex<ConnectionQueue<Waiter>>,
+    /// Locked before `queue` by those that start or end the task.
+    is_running: Mutex<bool>,
+    change: Notify,
+}
+
+impl Dispatcher {
+    fn access_queue<T>(&self, access: impl FnOnce(&mut ConnectionQueue<Waiter>) -> T) -> T {
+        access(&mut self.queue.lock().unwrap())
+    }
+}
+
+/// A connection's share of its address's window, for the time until its first ACK.
+pub struct WindowSlot {
+    dispatcher: Arc<Dispatcher>,
+    pub address: SocketAddr,
+    is_held: bool,
+}
+
+impl WindowSlot {
+    pub fn set_held(&mut self, is_held: bool) {
+        if std::mem::replace(&mut self.is_held, is_held) != is_held {
+            let change = if is_held { 1 } else { -1 };
+            self.dispatcher
+                .access_queue(|queue| queue.add_unconfirmed(self.address, change));
+            self.dispatcher.change.notify_one();
+        }
+    }
+
+    /// Whether any address of the service has accepted a connection within `CONNECT_TIMEOUT`.
+    pub fn is_service_accepting(&self) -> bool {
+        let time = self
+            .dispatcher
+            .access_queue(|queue| queue.get_accept_time());
+        time.is_some_and(|time| time.elapsed() < CONNECT_TIMEOUT)
+    }
+}
+
+impl Drop for WindowSlot {
+    fn drop(&mut self) {
+        self.set_held(false);
+    }
+}
+
+/// Removes a cancelled waiter.
+struct WaiterGuard<'a>(&'a Dispatcher, u64);
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.access_queue(|queue| queue.remove_waiter(self.1));
+    }
+}
+
+impl ServiceDialer {
+    /// Waits in the service's queue for a connection, which takes no descriptor that is reserved for
+    /// a higher `priority`. Every caller passes an equivalent `report_overload`.
+    pub async fn connect_tcp(
+        &self,
+        vehicle_name: &str,
+        priority: Priority,
+        report_overload: impl Fn(bool) + Send + 'static,
+    ) -> io::Result<(TcpStream, WindowSlot)> {
+        let (dispatcher, (sender, receiver)) = (&*self.dispatcher, oneshot::channel());
+        let vehicle = hash_name(vehicle_name);
+        let id = dispatcher.access_queue(|queue| queue.add_waiter(Instant::now(), vehicle, sender));
+        let _guard = WaiterGuard(dispatcher, id);
+        if !std::mem::replace(&mut *dispatcher.is_running.lock().unwrap(), true) {
+            tokio::spawn(self.clone().serve_queue(report_overload));
+        }
+        dispatcher.change.notify_one();
+        let (socket, slot) = receiver.await.map_err(io::Error::other)??;
+        check_priority(&socket, priority)?;
+        Ok((TcpStream::from_std(socket)?, slot))
+    }
+
+    async fn serve_queue(self, report_overload: impl Fn(bool)) {
+        let (dispatcher, mut attempts) = (&*self.dispatcher, FuturesUnordered::new());
+        let mut last_error = ErrorKind::AddrNotAvailable.into();
+        let mut latest_attempt = oneshot::channel::<()>().1;
+        loop {
+            let addresses = self.resolve_addresses().await.unwrap_or_else(|error| {
+                last_error = error;
+                Vec::new()
+            });
+            {
+                let mut is_running = dispatcher.is_running.lock().unwrap();
+                let (mut queue, now) = (dispatcher.queue.lock().unwrap(), Instant::now());
+                while let Some((waiter, failure)) = queue.pop_failure(now, &addresses) {
+                    let _ = waiter.send(Err(match (failure, last_error.raw_os_error()) {
+                        (Failure::TimedOut, _) => ErrorKind::TimedOut.into(),
+                        (Failure::Refused, Some(code)) => io::Error::from_raw_os_error(code),
+                        (Failure::Refused, None) => {
+                            io::Error::new(last_error.kind(), last_error.to_string())
+                        }
+                    }));
+                }
+                let Some(oldest_time) = queue.get_oldest_time() else {
+                    queue.clear_attempts(&addresses);
+                    *is_running = false;
+                    return report_overload(false);
+                };
+                if now >= oldest_time + OVERLOAD_DELAY {
+                    report_overload(true);
+                }
+                while let Some(address) = queue.start_attempt(now, &addresses) {
+                    // Threads return their sockets in any order. The service must get the streams
+                    // of successive connections in the order in which it has accepted them.
+                    let (sender, receiver) = oneshot::channel();
+                    let predecessor = std::mem::replace(&mut latest_attempt, receiver);
+                    attempts.push(self.run_attempt(address, predecessor.map(|_| drop(sender))));
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(result) = attempts.next() => last_error = result.err().unwrap_or(last_error),
+                () = dispatcher.change.notified() => {}
+                () = sleep(CHECK_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// Gives its connection to the next waiter. It awaits `predecessor` after it has sent its SYN.
+    async fn run_attempt(
+        &self,
+        address: SocketAddr,
+        predecessor: impl Future<Output = ()>,
+    ) -> io::Result<()> {
+        let socket = self.start_connection("", Priority::Realtime, address).await;
+        predecessor.await;
+        let connection = async { self.wait_for_handshake(socket?, address).await }.await;
+        let result = match connection {
+            Ok(Some((_, rtt))) => AttemptResult::Connected { rtt },
+            Ok(None) => AttemptResult::Dropped,
+            Err(_) => AttemptResult::Failed,
+        };
+        let dispatcher = Arc::clone(&self.dispatcher);
+        dispatcher.access_queue(|queue| queue.end_attempt(Instant::now(), address, result));
+        if let Some((socket, _)) = connection?
+            && let Some(waiter) = dispatcher.access_queue(ConnectionQueue::pop_waiter)
+        {
+            self.addresses.promote_address(address);
+            let mut slot = WindowSlot {
+                dispatcher,
+                address,
+                is_held: false,
+            };
+            slot.set_held(true);
+            let _ = waiter.send(Ok((socket, slot)));
+        }
+        Ok(())
+    }
+
+    /// Makes one attempt outside the queue.
+    pub(super) async fn attempt_tcp(
+        &self,
+        vehicle_name: &str,
+        priority: Priority,
+        address: SocketAddr,
+    ) -> io::Result<std::net::TcpStream> {
+        let socket = self
+            .start_connection(vehicle_name, priority, address)
+            .await?;
+        let connection = self.wait_for_handshake(socket, address).await?;
+        Ok(connection.ok_or(ErrorKind::TimedOut)?.0)
+    }
+
+    async fn start_connection(
+        &self,
+        vehicle_name: &str,
+        priority: Priority,
+        address: SocketAddr,
+    ) -> io::Result<TcpStream> {
+        let open = move |sources: &Sources| sources.start_tcp_connection(address);
+        let socket = TcpStream::from_std(self.open_socket(vehicle_name, open).await?.into())?;
+        check_priority(&socket, priority)?;
+        Ok(socket)
+    }
+
+    /// Returns the connection and its RTT, or `None` if the SYN was dropped. It does not yield if
+    /// the handshake is complete.
+    async fn wait_for_handshake(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+    ) -> io::Result<Option<(std::net::TcpStream, Duration)>> {
+        let (start, mut is_ready) = (Instant::now(), false);
+        loop {
+            // The runtime of a busy process learns of a handshake later than the kernel.
+            let info = read_tcp_info(socket.as_raw_fd()).ok();
+            if is_ready || info.is_some_and(|info| info.tcpi_state != TCP_SYN_SENT) {
+                socket.take_error()?.map_or(Ok(()), Err)?;
+                let rtt = Duration::from_micros(info.map_or(0, |info| info.tcpi_rtt.into()));
+                return Ok(Some((socket.into_std()?, rtt)));
+            }
+            let now = Instant::now();
+            if now
+                >= start
+                    + self
+                        .dispatcher
+                        .access_queue(|queue| queue.get_syn_timeout(now, address))
+            {
+                return Ok(None);
+            }
+            is_ready = timeout(CHECK_INTERVAL, socket.writable()).await.is_ok();
+        }
+    }
+}
+
+fn check_priority(socket: &impl AsRawFd, priority: Priority) -> io::Result<()> {
+    check_descriptor(socket, priority)
+        .map_err(|error| io::Error::new(ErrorKind::QuotaExceeded, error))
+}

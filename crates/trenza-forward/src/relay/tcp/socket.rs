@@ -1,0 +1,356 @@
+//! A program's socket. It turns what the kernel reports into the events of both directions.
+
+use std::collections::HashMap;
+use std::future::{pending, poll_fn};
+use std::io::{self, ErrorKind};
+use std::net::{Shutdown, SocketAddr};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::{Arc, Mutex, Weak};
+use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
+
+use socket2::SockRef;
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tracing::warn;
+use trenza::StreamSink;
+use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
+
+use super::inbound::Inbound;
+use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
+use crate::relay::TrafficCounters;
+
+/// The value of `tcpi_state` after a reset, and after both FINs.
+const TCP_CLOSE: u8 = 7;
+/// Every host accepts a segment of this length (RFC 9293 section 3.7.1).
+const DEFAULT_SEGMENT_LENGTH: usize = 536;
+/// Longer than a delayed ACK, before which a client may repeat its FIN as a tail loss probe.
+const FIRST_SEGMENT_CHECK_DELAY: Duration = Duration::from_millis(250);
+
+/// The connection to a client or a service. Only one task may wait for it.
+pub struct ProgramSocket {
+    /// Only the relay may read, write or take its error.
+    pub stream: TcpStream,
+    pub(super) counters: Arc<TrafficCounters>,
+    role: Role,
+    directions: Mutex<Directions>,
+}
+
+pub(super) struct Directions {
+    pub outbound: Outbound,
+    pub inbound: Inbound,
+    /// The bytes that have been taken from the socket.
+    pub read_length: u64,
+    /// Whether the stream's peer had acknowledged all of those when the relay failed.
+    pub is_stream_empty: bool,
+    waker: Option<Waker>,
+}
+
+impl ProgramSocket {
+    pub fn for_service(stream: TcpStream, counters: &Arc<TrafficCounters>) -> Arc<Self> {
+        Self::new(stream, counters, Role::Service, Inbound::Unconfirmed)
+    }
+
+    fn new(
+        stream: TcpStream,
+        counters: &Arc<TrafficCounters>,
+        role: Role,
+        inbound: Inbound,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            stream,
+            counters: Arc::clone(counters),
+            role,
+            directions: Mutex::new(Directions {
+                outbound: Outbound::new(role),
+                inbound,
+                read_length: 0,
+                is_stream_empty: false,
+                waker: None,
+            }),
+        })
+    }
+
+    pub(super) fn inspect<T>(&self, read: impl FnOnce(&Directions) -> T) -> T {
+        read(&self.directions.lock().unwrap())
+    }
+
+    /// Wakes the task if `change` moves either direction to another state.
+    pub(super) fn update<T>(&self, change: impl FnOnce(&mut Directions) -> T) -> T {
+        let get_states = |each: &Directions| {
+            (
+                each.outbound.state(),
+                each.outbound.is_delivered(),
+                each.inbound,
+            )
+        };
+        let mut directions = self.directions.lock().unwrap();
+        let previous = get_states(&directions);
+        let result = change(&mut directions);
+        if get_states(&directions) != previous
+            && let Some(waker) = &directions.waker
+        {
+            waker.wake_by_ref();
+        }
+        result
+    }
+
+    pub(super) fn wait_until(
+        &self,
+        predicate: impl Fn(&Directions) -> bool,
+    ) -> impl Future<Output = ()> {
+        poll_fn(move |context| {
+            let mut directions = self.directions.lock().unwrap();
+            if predicate(&directions) {
+                return Poll::Ready(());
+            }
+            (directions.waker)
+                .get_or_insert_with(|| context.waker().clone())
+                .clone_from(context.waker());
+            Poll::Pending
+        })
+    }
+
+    /// Fails if the program has aborted. If that is not known yet, it waits for the decision.
+    pub async fn check_for_abort(&self) -> io::Result<()> {
+        self.check_for_reset();
+        tokio::select! {
+            biased;
+            () = self.wait_until(|each| each.outbound.may_forward()) => Ok(()),
+            error = self.wait_for_abort() => Err(error),
+        }
+    }
+
+    /// Gives the outbound direction its FIN, reset and timeouts, until the program has aborted.
+    pub async fn wait_for_abort(&self) -> io::Error {
+        loop {
+            let (state, timeout) =
+                self.inspect(|each| (each.outbound.state(), each.outbound.get_timeout()));
+            let handle_next_event = async {
+                match timeout {
+                    Some(time) => {
+                        // Boxed so that the task of an idle connection keeps no room for it.
+                        Box::pin(tokio::time::sleep_until(time.into())).await;
+                        self.update(|each| each.outbound.handle_timeout(Instant::now()));
+                    }
+                    None if state == State::Open => self.wait_for_reset().await,
+                    None => pending().await,
+                }
+            };
+            if state == State::Aborted {
+                return ErrorKind::ConnectionReset.into();
+            }
+            tokio::select! {
+                biased;
+                () = self.wait_until(|each| each.outbound.state() != state) => {}
+                () = handle_next_event => {}
+            }
+        }
+    }
+
+    async fn wait_for_reset(&self) {
+        if self.role == Role::Client {
+            // The socket is not registered for urgent data, so this interest is ready only at a FIN
+            // or a reset. Unlike a read, it sees the FIN behind bytes that the stream cannot take.
+            let _ = self.stream.ready(Interest::PRIORITY).await;
+            let mut delay = FIRST_SEGMENT_CHECK_DELAY;
+            // The kernel has no event for a segment without data.
+            while let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
+                let (now, segment_count) = (Instant::now(), info.tcpi_segs_in);
+                self.update(|each| each.outbound.handle_segment_count(now, segment_count));
+                if self.inspect(|each| each.outbound.is_delivered()) {
+                    break;
+                }
+                // Boxed so that the task of an idle connection keeps no room for it.
+                let wait_for_error = || self.stream.ready(Interest::ERROR);
+                if (Box::pin(timeout(delay, wait_for_error())).await).is_ok() {
+                    break;
+                }
+                delay = SEGMENT_CHECK_INTERVAL;
+            }
+        }
+        let _ = self.stream.ready(Interest::ERROR).await;
+        self.record_reset();
+    }
+
+    /// Asks the kernel, because the runtime reports a reset only after its next poll. The socket's
+    /// error alone does not suffice, since a write of the worker may have taken it.
+    pub(super) fn check_for_reset(&self) {
+        let is_shut_down = self.inspect(|each| each.inbound == Inbound::ShutDown);
+        let is_closed = || {
+            self.read_info()
+                .is_some_and(|info| info.tcpi_state == TCP_CLOSE)
+        };
+        if !matches!(self.stream.take_error(), Ok(None)) || (!is_shut_down && is_closed()) {
+            self.record_reset();
+        }
+    }
+
+    /// Call it after any error of the socket. Linux keeps the received bytes readable.
+    pub(super) fn record_reset(&self) {
+        let unacknowledged_length = self.count_unacknowledged_bytes();
+        let reset = self.read_info().map_or_else(Reset::default, |info| Reset {
+            has_fin: self.has_fin(),
+            has_segment_in_flight: unacknowledged_length > info.tcpi_notsent_bytes.into(),
+            has_exchanged_data: info.tcpi_data_segs_out > 0 && info.tcpi_data_segs_in > 0,
+            // The kernel's times of arrival include a pause of this process.
+            data_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
+            ack_age: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+            segment_count: info.tcpi_segs_in,
+        });
+        self.update(|each| {
+            each.outbound.handle_reset(Instant::now(), &reset);
+            each.inbound.handle_reset(unacknowledged_length);
+        });
+    }
+
+    /// Whether the program has sent a FIN. After a reset, a read reports the end without one too.
+    /// The kernel counts a FIN as one received byte.
+    pub(super) fn has_fin(&self) -> bool {
+        (self.read_info())
+            .is_some_and(|info| info.tcpi_bytes_received > self.count_received_bytes())
+    }
+
+    /// Whether the program has sent bytes and a FIN. It may have closed, and then sees no error.
+    pub fn has_complete_message(&self) -> bool {
+        self.has_fin() && self.count_received_bytes() > 0
+    }
+
+    /// After a failure, counts and logs the bytes of a program that may not learn of their loss.
+    pub fn report_dropped_message(&self, service: &str, error: &anyhow::Error) {
+        let Some(info) = self.read_info() else {
+            return;
+        };
+        let (is_reset, is_stream_empty) =
+            self.inspect(|each| (each.inbound.is_reset(), each.is_stream_empty));
+        let has_input = info.tcpi_data_segs_out > 0;
+        let may_have_closed = self.has_fin() || (is_reset && has_input);
+        // The other relay acknowledges a request before it has a connection to the service.
+        let is_delivered = is_stream_empty
+            && self.count_unread_bytes() == 0
+            && (has_input || self.role == Role::Service || error.is::<io::Error>());
+        let length = self.count_received_bytes();
+        if may_have_closed && length > 0 && !is_delivered {
+            self.counters.record_dropped_message();
+            warn!(service, length, %error, "dropped a message whose sender had closed");
+        }
+    }
+
+    /// Returns how many of `bytes` it has written or discarded.
+    pub(super) fn write_bytes(&self, bytes: &[u8]) -> usize {
+        let read_segment_length = || match self.read_info() {
+            Some(info) if info.tcpi_snd_mss > 0 => info.tcpi_snd_mss as usize,
+            _ => DEFAULT_SEGMENT_LENGTH,
+        };
+        let result = match self.update(|each| each.inbound.handle_data(read_segment_length)) {
+            None => return bytes.len(),
+            Some(0) => return 0,
+            Some(limit) => self.stream.try_write(&bytes[..limit.min(bytes.len())]),
+        };
+        match &result {
+            Ok(_) => self.update(|each| each.inbound.handle_write()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(_) => self.record_reset(),
+        }
+        result.unwrap_or(0)
+    }
+
+    /// Writes bytes that precede those of the stream. A new socket takes them at once.
+    pub fn write_header(&self, header: &[u8]) -> io::Result<()> {
+        if !header.is_empty() {
+            if SockRef::from(&self.stream).send_with_flags(header, libc::MSG_NOSIGNAL)?
+                < header.len()
+            {
+                return Err(ErrorKind::WriteZero.into());
+            }
+            self.update(|each| each.inbound.handle_write());
+        }
+        Ok(())
+    }
+
+    pub(super) fn shut_down_writing(&self) {
+        match SockRef::from(&self.stream).shutdown(Shutdown::Write) {
+            Ok(()) => self.update(|each| each.inbound.handle_shutdown()),
+            Err(_) => self.record_reset(),
+        }
+    }
+
+    /// Waits until the first segment has been written.
+    pub async fn wait_for_first_segment(&self) {
+        (self.wait_until(|each| each.inbound != Inbound::Unconfirmed)).await;
+    }
+
+    /// Whether the first segment needs no further wait. A service's relay sends no second one until
+    /// its caller has seen `true`, because the kernel has no event for an ACK.
+    pub fn check_confirmation(&self) -> bool {
+        let is_confirmed = self.count_unacknowledged_bytes() == 0;
+        self.update(|each| {
+            if is_confirmed {
+                each.inbound.handle_confirmation();
+            }
+            is_confirmed || each.inbound.is_reset()
+        })
+    }
+
+    pub(super) fn count_unacknowledged_bytes(&self) -> u64 {
+        count_unacknowledged_bytes(self.as_raw_fd()).unwrap_or(0)
+    }
+
+    fn count_unread_bytes(&self) -> u64 {
+        count_unread_bytes(self.as_raw_fd()).unwrap_or(0)
+    }
+
+    fn count_received_bytes(&self) -> u64 {
+        self.inspect(|each| each.read_length) + self.count_unread_bytes()
+    }
+
+    fn read_info(&self) -> Option<libc::tcp_info> {
+        read_tcp_info(self.as_raw_fd()).ok()
+    }
+}
+
+impl AsRawFd for ProgramSocket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.stream.as_raw_fd()
+    }
+}
+
+/// The worker writes directly while the inbound direction is open and waits for its stream. After
+/// an error, the bytes go to the task, whose own write then fails too.
+impl StreamSink for ProgramSocket {
+    fn try_write(&self, bytes: &[u8]) -> usize {
+        // The runtime's record of the socket's readiness would cost a cache miss.
+        let result = SockRef::from(&self.stream).send_with_flags(bytes, libc::MSG_NOSIGNAL);
+        let length = result.unwrap_or(0);
+        self.counters.record_received_bytes(length);
+        length
+    }
+}
+
+/// The sockets that one listener has accepted, by their local and remote address.
+#[derive(Default)]
+pub struct ClientTable(HashMap<(Option<SocketAddr>, SocketAddr), Weak<ProgramSocket>>);
+
+impl ClientTable {
+    /// Also tells an earlier socket with the same addresses that its client has reused the port.
+    pub fn add_socket(
+        &mut self,
+        stream: TcpStream,
+        client: SocketAddr,
+        counters: &Arc<TrafficCounters>,
+    ) -> Arc<ProgramSocket> {
+        if self.0.len() == self.0.capacity() {
+            self.0.retain(|_, socket| socket.strong_count() > 0);
+            // The next scan then follows at least as many insertions as it has entries.
+            self.0.reserve(self.0.len());
+        }
+        let key = (stream.local_addr().ok(), client);
+        let socket = ProgramSocket::new(stream, counters, Role::Client, Inbound::Open);
+        let previous = self.0.insert(key, Arc::downgrade(&socket));
+        if let Some(previous) = previous.as_ref().and_then(Weak::upgrade) {
+            previous.update(|each| each.outbound.handle_port_reuse());
+        }
+        socket
+    }
+}

@@ -1,0 +1,295 @@
+//! The source ports of UDP flows to services (journal/udp-port-ownership.md).
+//!
+//! Invariant: a late datagram never reaches another vehicle, because a port belongs to the vehicle
+//! that used it. A flow is refused rather than given another vehicle's port. [`ownership`] has the
+//! rules, [`table`] shares them among the processes of a host, and [`recorder`] saves them.
+
+mod ownership;
+mod pool;
+mod recorder;
+mod records;
+mod table;
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::path::Path;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use socket2::Socket;
+use tracing::warn;
+use trenza_linux::boot_id::read_boot_id;
+
+use self::ownership::Owner;
+pub use self::ownership::{PoolUsage, PortShortage};
+use self::pool::Pool;
+pub use self::pool::PortLease;
+use self::recorder::Recorder;
+use self::records::{RestoredPool, parse_records};
+use self::table::{Table, build_name_prefix, list_shared_pools};
+use super::create_socket;
+use crate::relay::dialer::list_ephemeral_ports;
+use crate::relay::read_boot_time;
+
+const UNSHARED_WARNING: &str = "the owners of UDP source ports are not in /dev/shm, so each other \
+    gateway or connector of this host needs its own source_addresses";
+/// A save that takes longer is reported in the status.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Identifies a pool of ports. A flow delivers only datagrams from its service's port, so the owners
+/// of one source port towards different service ports do not conflict.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct PoolKey {
+    source_address: IpAddr,
+    service_port: u16,
+}
+
+impl PoolKey {
+    fn new(source_address: IpAddr, service_port: u16) -> Self {
+        Self {
+            source_address: source_address.to_canonical(),
+            service_port,
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PortError {
+    #[error(transparent)]
+    Shortage(#[from] PortShortage),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A non-blocking socket that has sent nothing, and receives only from the service's host.
+pub struct UdpSource {
+    /// Dropped before `socket`.
+    pub port: PortLease,
+    pub socket: Socket,
+}
+
+/// The UDP source ports of a process, for all its services.
+pub struct UdpSources {
+    table_name_prefix: String,
+    partition: u16,
+    pools: Mutex<HashMap<PoolKey, Arc<Pool>>>,
+    service_ports: Mutex<Vec<u16>>,
+    /// Wakes the [`Recorder`].
+    claims: mpsc::SyncSender<()>,
+    save_state: Mutex<SaveState>,
+}
+
+#[derive(Default)]
+struct SaveState {
+    /// Present while a save runs.
+    start_time: Option<Instant>,
+    /// Why the latest save has failed.
+    error: Option<String>,
+}
+
+impl UdpSources {
+    /// Restores the owners that `state_directory` records. Processes that share an address but no
+    /// table keep apart if their `partition` differs modulo 4.
+    pub fn open(state_directory: &Path, partition: u16) -> Arc<Self> {
+        let (claims, claim_receiver) = mpsc::sync_channel(1);
+        let sources = Arc::new(Self {
+            table_name_prefix: build_name_prefix(),
+            partition,
+            pools: Mutex::default(),
+            service_ports: Mutex::default(),
+            claims,
+            save_state: Mutex::default(),
+        });
+        let (path, boot_id) = (state_directory.join("udp-ports"), read_boot_id());
+        let content = fs_err::read(&path).unwrap_or_else(|error| {
+            if error.kind() != ErrorKind::NotFound {
+                warn!(%error, "cannot read the owners of UDP source ports");
+            }
+            Vec::new()
+        });
+        for (key, restored) in parse_records(&content, &boot_id, read_time_s()) {
+            if let Err(error) = sources.restore_pool(key, restored) {
+                warn!(?key, %error, "cannot restore the owners of UDP source ports");
+            }
+        }
+        let (recorder, weak_sources) = (Recorder::new(path, boot_id), Arc::downgrade(&sources));
+        std::thread::spawn(move || recorder.run(&weak_sources, &claim_receiver));
+        sources
+    }
+
+    /// No flow takes one of `service_ports`, because a stopped service on this host could then not start.
+    pub fn set_service_ports(&self, service_ports: Vec<u16>) {
+        *self.service_ports.lock().unwrap() = service_ports;
+    }
+
+    pub fn is_service_port(&self, port: u16) -> bool {
+        self.service_ports.lock().unwrap().contains(&port)
+    }
+
+    /// Whether the vehicle owns a port of `source_address` that a new flow may have.
+    pub fn has_reusable_port(
+        &self,
+        vehicle_name: &str,
+        source_address: IpAddr,
+        service_port: u16,
+    ) -> bool {
+        let key = PoolKey::new(source_address, service_port);
+        let pool = self.pools.lock().unwrap().get(&key).cloned();
+        let view = pool.and_then(|pool| pool.read_view(&self.list_usable_ports(key)).ok());
+        view.is_some_and(|view| {
+            !view
+                .list_reusable_ports(Owner::from_name(vehicle_name))
+                .is_empty()
+        })
+    }
+
+    /// Opens a socket for a flow to `destination`. For an unspecified `source_address`, the kernel chooses.
+    pub fn open_source(
+        &self,
+        vehicle_name: &str,
+        source_address: IpAddr,
+        mut destination: SocketAddr,
+    ) -> Result<UdpSource, PortError> {
+        // This keeps the scope of a link-local destination.
+        let mut source = destination;
+        source.set_ip(find_local_address(source_address, destination)?);
+        let pool = self.open_pool(PoolKey::new(source.ip(), destination.port()))?;
+        let (mut socket, usable_ports) = (create_socket(source)?, self.list_usable_ports(pool.key));
+        let vehicle = Owner::from_name(vehicle_name);
+        let port = pool.bind_socket(&mut socket, source, &usable_ports, vehicle)?;
+        let _ = self.claims.try_send(());
+        // With port 0, Linux accepts every port of that host (`compute_score` in udp.c), so the flow
+        // can report a reply from another port.
+        destination.set_port(0);
+        socket.connect(&destination.into())?;
+        Ok(UdpSource { port, socket })
+    }
+
+    /// The usage of each source address that has had a flow to `service_port`.
+    pub fn measure_usage(&self, service_port: u16) -> Vec<(IpAddr, PoolUsage)> {
+        let pools = self.list_pools().into_iter();
+        let pools = pools.filter(|pool| pool.key.service_port == service_port);
+        Vec::from_iter(pools.filter_map(|pool| {
+            let view = pool.read_view(&self.list_usable_ports(pool.key)).ok()?;
+            Some((pool.key.source_address, view.measure_usage()))
+        }))
+    }
+
+    /// Describes what keeps the ownership from holding across a reboot or between processes.
+    pub fn list_warnings(&self, service_port: u16) -> Vec<String> {
+        let mut warnings = Vec::new();
+        let is_private =
+            |pool: &Arc<Pool>| pool.key.service_port == service_port && !pool.table.is_shared();
+        if self.list_pools().iter().any(is_private) {
+            warnings.push(UNSHARED_WARNING.to_owned());
+        }
+        let state = self.save_state.lock().unwrap();
+        let is_overdue = (state.start_time).is_some_and(|time| time.elapsed() > SAVE_TIMEOUT);
+        let overdue = is_overdue.then(|| format!("a write has taken over {SAVE_TIMEOUT:?}"));
+        warnings.extend(overdue.or(state.error.clone()).map(|cause| {
+            format!("a reboot would lose the owners of UDP source ports: state_directory: {cause}")
+        }));
+        warnings
+    }
+
+    fn restore_pool(&self, key: PoolKey, restored: RestoredPool) -> io::Result<()> {
+        let pool = self.open_pool(key)?;
+        // The table from which the records were copied is at least as recent as they are.
+        if restored.table_id != Some(pool.table.read_or_create_id()?) {
+            for (port, entry) in restored.entries {
+                let current = pool.table.read_entry(port)?;
+                let merged = current.merge_with(entry, read_time_s());
+                if merged != current {
+                    pool.table.write_entry(port, merged)?;
+                }
+            }
+        }
+        pool.release_orphans((key.source_address, 0).into())
+    }
+
+    fn open_pool(&self, key: PoolKey) -> io::Result<Arc<Pool>> {
+        let mut pools = self.pools.lock().unwrap();
+        if let Some(pool) = pools.get(&key) {
+            return Ok(Arc::clone(pool));
+        }
+        let table = match Table::open_shared(&self.table_name_prefix, key) {
+            Ok(table) => table,
+            Err(error)
+                if matches!(
+                    error.raw_os_error(),
+                    Some(libc::EMFILE | libc::ENFILE | libc::EINTR)
+                ) =>
+            {
+                return Err(error);
+            }
+            Err(error) => {
+                warn!(%error, "{UNSHARED_WARNING}");
+                Table::create_private()
+            }
+        };
+        let pool = Pool::new(key, table, self.partition);
+        pools.insert(key, Arc::clone(&pool));
+        Ok(pool)
+    }
+
+    /// After a reboot this process may start first, so it records the other processes' ports too.
+    fn open_pools_of_other_processes(&self) {
+        if self.service_ports.lock().unwrap().is_empty() {
+            return;
+        }
+        for key in list_shared_pools(&self.table_name_prefix) {
+            if self.is_service_port(key.service_port) {
+                // The next pass of the recorder tries again.
+                let _ = self.open_pool(key);
+            }
+        }
+    }
+
+    fn list_pools(&self) -> Vec<Arc<Pool>> {
+        self.pools.lock().unwrap().values().cloned().collect()
+    }
+
+    fn list_usable_ports(&self, key: PoolKey) -> Vec<u16> {
+        let mut ports = list_ephemeral_ports();
+        // The flows of a service that a reload has removed must still not send to themselves.
+        for port in (self.service_ports.lock().unwrap().iter()).chain([&key.service_port]) {
+            if let Ok(index) = ports.binary_search(port) {
+                ports.remove(index);
+            }
+        }
+        ports
+    }
+}
+
+/// The address that the kernel uses in place of an unspecified `source`.
+fn find_local_address(source: IpAddr, destination: SocketAddr) -> Result<IpAddr, PortError> {
+    if !source.is_unspecified() {
+        return Ok(source);
+    }
+    let socket = UdpSocket::bind((source, 0)).map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => PortShortage::PoolExhausted.into(),
+        _ => PortError::Io(error),
+    })?;
+    socket.connect(destination)?;
+    Ok(socket.local_addr()?.ip())
+}
+
+fn read_time_s() -> u64 {
+    read_boot_time().as_secs()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_port_of_another_service_is_no_candidate() {
+        let (directory, ports) = (tempfile::tempdir().unwrap(), list_ephemeral_ports());
+        let sources = UdpSources::open(directory.path(), 0);
+        sources.set_service_ports(vec![ports[1]]);
+        let key = PoolKey::new([127, 0, 0, 1].into(), ports[0]);
+        assert_eq!(sources.list_usable_ports(key), ports[2..]);
+    }
+}

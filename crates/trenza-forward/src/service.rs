@@ -1,0 +1,299 @@
+//! The end of the tunnel that holds the sockets to services: a gateway, or a connector.
+
+mod config;
+mod delay_notices;
+mod health;
+mod health_probe;
+mod monitor;
+mod plain;
+mod proxy_header;
+mod queue_delay;
+mod reachability;
+mod read_delay;
+mod socket_limit;
+mod state_table;
+mod udp_flow;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, Mutex, RwLock};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow};
+use futures_util::future::OptionFuture;
+use trenza_linux::descriptors::check_descriptor;
+use trenza_wire::protocol::Refusal;
+use trenza_wire::status::ServiceStatus;
+use trenza_wire::values::{ClassName, Name, Protocol};
+
+pub use self::config::ServiceConfig;
+use self::delay_notices::NoticeHistory;
+pub use self::delay_notices::{
+    DelayNotice, DelayNotices, MAX_RETRY_DELAY, NOTICE_INTERVAL, NoticeSubscription,
+};
+use self::monitor::ServiceMonitor;
+pub use self::plain::PlainStreams;
+use self::proxy_header::encode_proxy_header;
+use self::reachability::wait_until_unreachable;
+use self::read_delay::ReadDelay;
+use self::socket_limit::{SocketLimit, SocketPermit};
+pub use self::state_table::StateSource;
+use crate::relay::dialer::{ServiceDialer, UdpSources, WindowSlot, is_local_limit};
+use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
+use crate::relay::tcp::ProgramSocket;
+use crate::relay::udp::{QueueBudget, ServiceSocket};
+use crate::relay::{TrafficCounters, tcp};
+
+/// A service counts as unavailable for this long after a connection to it has failed.
+const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
+
+/// The limits that all streams of one vehicle share.
+pub struct Vehicle {
+    pub name: String,
+    datagram_budget: QueueBudget,
+    sockets: Arc<SocketLimit>,
+    /// By service.
+    notices: Mutex<HashMap<Name, NoticeHistory>>,
+}
+
+impl Vehicle {
+    pub fn new(name: &str) -> Arc<Self> {
+        Arc::new(Self {
+            name: name.to_owned(),
+            datagram_budget: QueueBudget::default(),
+            sockets: Arc::default(),
+            notices: Mutex::default(),
+        })
+    }
+
+    fn update_notices<T>(&self, service: &Name, update: impl FnOnce(&mut NoticeHistory) -> T) -> T {
+        let mut notices = self.notices.lock().unwrap();
+        update(notices.entry(service.clone()).or_default())
+    }
+
+    pub fn reserve_socket(&self, class: ClassName) -> Result<SocketPermit, Refusal> {
+        self.sockets.try_acquire(class).ok_or(Refusal::SocketLimit)
+    }
+}
+
+/// Who has opened a stream.
+#[derive(Clone)]
+pub struct Origin {
+    pub vehicle: Arc<Vehicle>,
+    /// The public address of one of the vehicle's links.
+    pub address: SocketAddr,
+    pub class: ClassName,
+}
+
+pub struct Service {
+    config: ServiceConfig,
+    dialer: ServiceDialer,
+    pub counters: Arc<TrafficCounters>,
+    monitor: Arc<ServiceMonitor>,
+    /// When the latest attempt to connect failed, if it did.
+    failure_time: Mutex<Option<Instant>>,
+}
+
+impl Service {
+    /// Connects to the service, and relays both directions to their ends.
+    pub async fn relay_tcp(
+        &self,
+        origin: &Origin,
+        send: &mut impl ByteSender,
+        receive: &mut impl ByteReceiver,
+    ) -> Result<()> {
+        confirm_stream(receive, &receive.create_pause_guard()).await?;
+        let _permit = origin.vehicle.reserve_socket(origin.class)?;
+        let record = self.counters.start_record();
+        // Boxed so that the task of an idle connection keeps no room for it.
+        let (socket, slot) = Box::pin(async {
+            tokio::select! {
+                biased;
+                error = wait_for_failure(send, receive) => Err(error),
+                result = self.connect_tcp(origin) => result,
+                never = self.monitor.report_connect_delay(&origin.vehicle),
+                    if origin.class == ClassName::Realtime => match never {},
+            }
+        })
+        .await?;
+        // Boxed so that the tasks of other classes keep no room for it.
+        let monitor = (origin.class == ClassName::Realtime)
+            .then(|| ReadDelay::new(&socket.stream).ok())
+            .flatten()
+            .map(|delay| Box::pin(self.monitor.monitor_tcp_flow(&origin.vehicle, delay)));
+        let result = tokio::select! {
+            biased;
+            result = tcp::relay(&socket, send, receive) => result,
+            error = wait_until_unreachable(&socket, slot, origin.class) => {
+                self.record_attempt(Err(error))
+            }
+            Some(never) = OptionFuture::from(monitor) => match never {},
+        };
+        if let Err(error) = &result {
+            socket.report_dropped_message(self.config.name.as_str(), error);
+        }
+        record.finish(result)
+    }
+
+    /// Looks for the faults of a UDP service that cause no ICMP error.
+    pub async fn monitor_udp_flow(
+        &self,
+        vehicle: &Vehicle,
+        class: ClassName,
+        socket: &ServiceSocket,
+    ) -> Infallible {
+        tokio::select! {
+            never = self.dialer.probe_hosts() => never,
+            never = self.monitor.monitor_udp_flow(vehicle, socket), if class == ClassName::Realtime => never,
+        }
+    }
+
+    pub async fn connect_udp(self: &Arc<Self>, origin: &Origin) -> Result<ServiceSocket> {
+        let (service, header_origin) = (Arc::clone(self), origin.clone());
+        let build_header =
+            Box::new(move |address| service.build_proxy_header(&header_origin, address));
+        let result = ServiceSocket::connect(&self.dialer, &origin.vehicle.name, build_header).await;
+        let socket = self.record_attempt(result)?;
+        check_descriptor(&socket, origin.class.into()).context(Refusal::SocketLimit)?;
+        Ok(socket)
+    }
+
+    /// Empty unless the service has `proxy_protocol` set.
+    fn build_proxy_header(&self, origin: &Origin, destination: SocketAddr) -> Result<Vec<u8>> {
+        if !self.config.proxy_protocol {
+            return Ok(Vec::new());
+        }
+        let (protocol, name) = (self.config.protocol, &origin.vehicle.name);
+        Ok(encode_proxy_header(
+            protocol,
+            origin.address,
+            destination,
+            name,
+        )?)
+    }
+
+    async fn connect_tcp(&self, origin: &Origin) -> Result<(Arc<ProgramSocket>, WindowSlot)> {
+        let monitor = Arc::clone(&self.monitor);
+        let report_overload = move |is_overloaded| monitor.set_overloaded(is_overloaded);
+        let connection =
+            (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into(), report_overload);
+        let (socket, slot) = self.record_attempt(connection.await)?;
+        (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
+        let header = self.build_proxy_header(origin, slot.address)?;
+        let socket = ProgramSocket::for_service(socket, &self.counters);
+        socket.write_header(&header)?;
+        Ok((socket, slot))
+    }
+
+    fn record_attempt<T>(&self, result: std::io::Result<T>) -> Result<T> {
+        if result.as_ref().is_err_and(is_local_limit) {
+            return result.context(Refusal::SocketLimit);
+        }
+        // A UDP socket connects whether or not the service listens.
+        if result.is_err() || self.config.protocol == Protocol::Tcp {
+            *self.failure_time.lock().unwrap() = result.is_err().then(Instant::now);
+        }
+        let ServiceConfig { name, address, .. } = &self.config;
+        let result = result.with_context(|| format!("service \"{name}\" at {address}"));
+        result.context(Refusal::ServiceUnreachable)
+    }
+
+    fn is_available(&self) -> bool {
+        let refusal_time = self.dialer.destinations.get_refusal_time();
+        let failure_time = refusal_time.max(*self.failure_time.lock().unwrap());
+        failure_time.is_none_or(|time| time.elapsed() >= UNAVAILABLE_DURATION)
+            && !self.monitor.get_state().diverts_connections()
+    }
+}
+
+/// The current `[[services]]` list.
+pub struct Services {
+    list: RwLock<Vec<Arc<Service>>>,
+    udp_sources: Arc<UdpSources>,
+    pub notices: Arc<DelayNotices>,
+}
+
+impl Services {
+    /// An empty list. See [`UdpSources::open`] for `port_partition`.
+    pub fn new(state_directory: &Path, port_partition: u16) -> Arc<Self> {
+        Arc::new(Self {
+            list: RwLock::default(),
+            udp_sources: UdpSources::open(state_directory, port_partition),
+            notices: Arc::default(),
+        })
+    }
+
+    /// Replaces the list. Open connections continue, and a service that stays keeps its counters.
+    pub fn replace<'a>(&self, configs: impl IntoIterator<Item = &'a ServiceConfig>) {
+        let services =
+            configs
+                .into_iter()
+                .map(|config| match self.find(&config.name, config.protocol) {
+                    Ok(previous) if previous.config == *config => previous,
+                    previous => Arc::new(Service {
+                        config: config.clone(),
+                        monitor: ServiceMonitor::start(
+                            config,
+                            &self.notices,
+                            previous.as_ref().ok().map(|each| &each.monitor),
+                        ),
+                        dialer: ServiceDialer::new(
+                            &config.address,
+                            &config.source_addresses,
+                            &self.udp_sources,
+                        )
+                        .with_reply_timeout(config.reply_timeout),
+                        counters: previous
+                            .map(|previous| Arc::clone(&previous.counters))
+                            .unwrap_or_default(),
+                        failure_time: Mutex::default(),
+                    }),
+                });
+        let services = services.collect();
+        *self.list.write().unwrap() = services;
+        self.udp_sources.set_service_ports(self.list_udp_ports());
+    }
+
+    fn list_udp_ports(&self) -> Vec<u16> {
+        let services = self.list.read().unwrap();
+        (services.iter())
+            .filter(|service| service.config.protocol == Protocol::Udp)
+            .filter_map(|service| service.config.address.parse_port())
+            .collect()
+    }
+
+    pub fn find(&self, name: &Name, protocol: Protocol) -> Result<Arc<Service>> {
+        let services = self.list.read().unwrap();
+        let is_match = |config: &ServiceConfig| config.name == *name && config.protocol == protocol;
+        let service = services.iter().find(|service| is_match(&service.config));
+        service.cloned().ok_or_else(|| {
+            anyhow!("{protocol} service \"{name}\"").context(Refusal::UnknownService)
+        })
+    }
+
+    /// The services that have not refused a connection lately, and are neither overloaded nor unhealthy.
+    pub fn list_available(&self) -> Vec<Name> {
+        let services = self.list.read().unwrap();
+        let available = services.iter().filter(|service| service.is_available());
+        available
+            .map(|service| service.config.name.clone())
+            .collect()
+    }
+
+    pub fn get_status(&self) -> Vec<ServiceStatus> {
+        let services = self.list.read().unwrap();
+        let describe = |service: &Arc<Service>| ServiceStatus {
+            name: service.config.name.clone(),
+            protocol: Some(service.config.protocol),
+            address: service.config.address.to_string(),
+            condition: Some(service.monitor.get_condition()),
+            traffic: service.counters.take_snapshot(),
+            udp: (service.config.address.parse_port())
+                .filter(|_| service.config.protocol == Protocol::Udp)
+                .map(|port| service.dialer.get_udp_status(port)),
+        };
+        services.iter().map(describe).collect()
+    }
+}

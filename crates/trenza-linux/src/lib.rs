@@ -1,0 +1,14 @@
+//! The system calls of Trenza's programs, behind safe functions.
+
+#![allow(
+    missing_docs,
+    reason = "only the programs of this workspace use the crate"
+)]
+
+pub mod boot_id;
+pub mod descriptors;
+pub mod listener;
+pub mod peer_socket;
+pub mod socket;
+pub mod state_file;
+pub mod tcp_info;

@@ -1,0 +1,37 @@
+//! Socket operations that have no safe form in `socket2` or Tokio.
+
+use std::io;
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
+
+use socket2::Socket;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+/// From linux/in.h.
+const IP_LOCAL_PORT_RANGE: libc::c_int = 51;
+
+/// By default Linux tries every even port before any odd one, which is slow once half are in use.
+/// With this option, Linux 6.8 and later tries them in sequence (`__inet_hash_connect`).
+pub fn request_sequential_port_search(socket: &Socket) {
+    // An upper bound of 65,535 leaves the system's range unchanged.
+    let range = u32::from(u16::MAX) << 16;
+    let (pointer, length) = ((&raw const range).cast(), size_of_val(&range) as _);
+    // SAFETY: `pointer` is valid for `length` bytes. A kernel that lacks the option is only slower.
+    unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_IP,
+            IP_LOCAL_PORT_RANGE,
+            pointer,
+            length,
+        )
+    };
+}
+
+/// Registers `socket` with the current runtime for reading only. The caller must not replace the
+/// socket through [`AsyncFd::get_mut`].
+pub fn register_for_reading(socket: UdpSocket) -> io::Result<AsyncFd<UdpSocket>> {
+    // SAFETY: the socket owns its descriptor, and is never replaced.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
+}

@@ -1,0 +1,334 @@
+//! The upload store, which nodes share without a coordinator (docs/stored-formats.md,
+//! journal/upload-store.md).
+
+mod claim;
+mod directory;
+mod heartbeat;
+mod isolation;
+mod location;
+mod runtime;
+mod s3;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use sha2::{Digest, Sha256};
+use tokio::sync::Semaphore;
+use tokio::task::AbortHandle;
+use trenza_linux::descriptors::compute_reserve;
+use trenza_wire::backoff::Backoff;
+
+pub use self::claim::{StoreClaim, StoreClaims, StoreId};
+pub use self::directory::Adoption;
+use self::directory::DirectoryStore;
+use self::heartbeat::Heartbeat;
+pub use self::isolation::forward_wakes;
+pub use self::location::StoreLocation;
+use self::runtime::{StoreRuntime, THREAD_COUNT};
+use self::s3::S3Store;
+use super::name::insert_name_tag;
+use super::sender_check::SenderCheck;
+use super::transfer::Transfer;
+use super::{Cause, Manifest, PART_LENGTH};
+
+/// Holds unfinished uploads. Change the version if an earlier release would misread them.
+const WORK_PREFIX: &str = ".trenza/v1";
+/// Bytes of the hash that distinguish a file from another with the same name.
+const NAME_TAG_LENGTH: usize = 6;
+/// Conditional writes of one name that may be refused although no object has the name.
+const MAX_CONFLICT_COUNT: usize = 8;
+const MAX_CONFLICT_DELAY: Duration = Duration::from_secs(2);
+/// A first start waits this long, so that a store that answers exists once the gateway is ready.
+const CREATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+tokio::task_local! {
+    /// The check of the task's upload, for the S3 client's own retries of a conditional write.
+    static SENDER_CHECK: SenderCheck;
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the content does not match its SHA-256 hash")]
+struct HashMismatch;
+
+enum Backend {
+    Directory(Box<DirectoryStore>),
+    S3(Box<S3Store>),
+}
+
+pub struct Store {
+    backend: Arc<Backend>,
+    runtime: StoreRuntime,
+    io_count: Arc<AtomicU64>,
+    /// Attempts that have timed out, and may still block a thread or wait for one.
+    stalled_attempts: Arc<Mutex<Vec<AbortHandle>>>,
+}
+
+impl Store {
+    /// Fails only as [`ensure_store_support`] does, and not for the state of the store.
+    pub fn open(
+        location: &StoreLocation,
+        state_directory: &Path,
+        claims: &Arc<StoreClaims>,
+    ) -> Result<Self> {
+        let backend = Arc::new(match location {
+            StoreLocation::Directory(root) => {
+                directory::ensure_system_calls()?;
+                let store = DirectoryStore::new(root, state_directory, Arc::clone(claims));
+                Backend::Directory(Box::new(store))
+            }
+            StoreLocation::S3 { bucket, prefix } => {
+                Backend::S3(Box::new(S3Store::open(bucket, prefix)?))
+            }
+        });
+        let is_first_start = claims.list_own_claims().is_empty();
+        let runtime = match *backend {
+            Backend::Directory(_) => StoreRuntime::start_isolated()?,
+            Backend::S3(_) => StoreRuntime::start_with_io()?,
+        };
+        let (check_sender, check_receiver) = mpsc::channel();
+        let expiring_backend = Arc::clone(&backend);
+        runtime.spawn(async move {
+            if let Backend::Directory(directory) = &*expiring_backend {
+                directory.prepare_root();
+                let _ = check_sender.send(());
+                directory.run_maintenance().await;
+            }
+        });
+        if is_first_start {
+            let _ = check_receiver.recv_timeout(CREATION_TIMEOUT);
+        }
+        Ok(Self {
+            backend,
+            runtime,
+            io_count: Arc::default(),
+            stalled_attempts: Arc::default(),
+        })
+    }
+
+    /// Why a directory store refuses uploads. Does not block.
+    pub fn get_error(&self) -> Option<String> {
+        match &*self.backend {
+            Backend::Directory(directory) => directory.get_error(),
+            Backend::S3(_) => None,
+        }
+    }
+
+    pub fn is_directory(&self) -> bool {
+        matches!(*self.backend, Backend::Directory(_))
+    }
+
+    /// Makes a snapshot from before the latest receipt invalid, as a process must before it exits.
+    pub async fn flush_generation(&self) {
+        /// A store that blocks delays the exit by this long.
+        const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+        let backend = Arc::clone(&self.backend);
+        let task = self.runtime.spawn(async move {
+            if let Backend::Directory(directory) = &*backend {
+                directory.flush_generation();
+            }
+        });
+        let _ = tokio::time::timeout(FLUSH_TIMEOUT, forward_wakes(task)).await;
+    }
+
+    /// Whether uploads wait for the store in bursts, which would make their receive windows grow.
+    pub fn reads_in_bursts(&self) -> bool {
+        matches!(*self.backend, Backend::S3(_))
+    }
+
+    /// Starts an attempt on the store's threads. Its result is the file's name in the store, or an
+    /// error if the store stalls. `vehicle` and the manifest's name must have been validated as
+    /// single path segments.
+    pub fn spawn_attempt(
+        &self,
+        vehicle: &str,
+        manifest: &Manifest,
+        transfer: Transfer,
+        sender_check: SenderCheck,
+    ) -> Result<impl Future<Output = Result<String>> + use<>> {
+        // Each would hold its buffers for as long as the store blocks.
+        let mut attempts = self.stalled_attempts.lock().unwrap();
+        attempts.retain(|attempt| !attempt.is_finished());
+        ensure!(
+            attempts.len() < THREAD_COUNT,
+            "upload_store does not answer"
+        );
+        let upload = Arc::new(Upload {
+            vehicle: vehicle.to_owned(),
+            manifest: manifest.clone(),
+            heartbeat: Heartbeat::new(Arc::clone(&self.io_count)),
+            sender_check,
+        });
+        let (backend, saved_upload) = (Arc::clone(&self.backend), Arc::clone(&upload));
+        let mut task = self.runtime.spawn(async move {
+            let save = backend.save_file(&saved_upload, transfer);
+            SENDER_CHECK
+                .scope(saved_upload.sender_check.clone(), save)
+                .await
+        });
+        let stalled_attempts = Arc::clone(&self.stalled_attempts);
+        Ok(async move {
+            tokio::select! {
+                biased;
+                result = forward_wakes(&mut task) => result?,
+                error = upload.heartbeat.wait_for_stall() => {
+                    task.abort();
+                    stalled_attempts.lock().unwrap().push(task.abort_handle());
+                    Err(error)
+                }
+            }
+        })
+    }
+}
+
+/// Fails if this host or this process's environment lacks what `location` needs. Does not access the store.
+pub fn ensure_store_support(location: &StoreLocation) -> Result<()> {
+    match location {
+        StoreLocation::Directory(_) => directory::ensure_system_calls(),
+        StoreLocation::S3 { bucket, prefix } => S3Store::open(bucket, prefix).map(drop),
+    }
+    .context("key upload_store")
+}
+
+/// Limits the small files that a node saves at once, so that they leave the descriptors that are
+/// reserved for `realtime` connections.
+fn create_small_file_slots() -> Semaphore {
+    /// The store's root, the staged file and the vehicle's directory.
+    const DESCRIPTORS_PER_FILE: u64 = 3;
+    Semaphore::new((compute_reserve() / DESCRIPTORS_PER_FILE).max(1) as usize)
+}
+
+impl Backend {
+    async fn save_file(&self, upload: &Upload, mut transfer: Transfer) -> Result<String> {
+        if let Self::S3(_) = self {
+            s3::validate_name(&upload.manifest.name).context(Cause::Rejected)?;
+        }
+        if upload.manifest.has_several_parts() {
+            return match self {
+                Self::Directory(directory) => directory.save_large_file(upload, transfer).await,
+                Self::S3(s3) => {
+                    s3.monitor_task(upload, s3.save_large_file(upload, transfer))
+                        .await
+                }
+            };
+        }
+        let content = transfer.read_part(upload.manifest.size);
+        let content = upload.heartbeat.wait_for_sender(content).await?;
+        upload.verify_hash(content.iter().fold(Sha256::new(), Sha256::chain_update))?;
+        match self {
+            Self::Directory(directory) => directory.save_small_file(upload, &content).await,
+            Self::S3(s3) => {
+                s3.monitor_task(upload, s3.save_small_file(upload, &content))
+                    .await
+            }
+        }
+    }
+}
+
+/// A vehicle's file, and its keys in the store.
+struct Upload {
+    vehicle: String,
+    manifest: Manifest,
+    heartbeat: Heartbeat,
+    sender_check: SenderCheck,
+}
+
+/// What a key holds, compared with an upload.
+#[derive(Clone, Copy, PartialEq)]
+enum KeyContent {
+    Absent,
+    Same,
+    Different,
+    /// A file that cannot be compared, because it is archived or the gateway may not read it.
+    Unreadable,
+}
+
+impl Upload {
+    /// The same for every attempt, on every node, with this name and content.
+    fn build_work_prefix(&self) -> String {
+        let Manifest { name, sha256, .. } = &self.manifest;
+        let id = Sha256::new_with_prefix(sha256)
+            .chain_update(name)
+            .finalize();
+        format!("{WORK_PREFIX}/{}/{}", self.vehicle, hex::encode(id))
+    }
+
+    fn build_key(&self, name: &str) -> String {
+        format!("{}/{name}", self.vehicle)
+    }
+
+    /// The file's own name, and the one that it gets if other content has that name.
+    fn list_names(&self) -> [String; 2] {
+        let Manifest { name, sha256, .. } = &self.manifest;
+        let tag = hex::encode(&sha256[..NAME_TAG_LENGTH]);
+        [name.clone(), insert_name_tag(name, &tag)]
+    }
+
+    /// The byte ranges of the parts from `offset` on.
+    fn list_parts(&self, offset: u64) -> impl Iterator<Item = Range<u64>> + use<> {
+        let size = self.manifest.size;
+        (offset..size)
+            .step_by(PART_LENGTH as usize)
+            .map(move |start| start..size.min(start + PART_LENGTH))
+    }
+
+    fn verify_hash(&self, hash: Sha256) -> Result<()> {
+        ensure!(self.compare_hash(hash) == KeyContent::Same, HashMismatch);
+        Ok(())
+    }
+
+    fn compare_hash(&self, hash: Sha256) -> KeyContent {
+        match hash.finalize() == self.manifest.sha256 {
+            true => KeyContent::Same,
+            false => KeyContent::Different,
+        }
+    }
+
+    /// Returns the first of the file's names that holds it after `create_if_absent`. That function
+    /// gets a key and reports what it then holds. It is atomic, so no saved file is ever replaced.
+    async fn publish<F>(&self, create_if_absent: impl Fn(String) -> F) -> Result<String>
+    where
+        F: Future<Output = Result<KeyContent>>,
+    {
+        let [own_name, tagged_name] = self.list_names();
+        let random_tag = hex::encode(rand::random::<[u8; NAME_TAG_LENGTH]>());
+        let mut content = KeyContent::Absent;
+        // A file that recurs can find both of its names unreadable.
+        let random_name = insert_name_tag(&own_name, &random_tag);
+        'names: for (index, name) in [own_name, tagged_name, random_name].into_iter().enumerate() {
+            if index == 2 && content != KeyContent::Unreadable {
+                break;
+            }
+            let mut backoff = Backoff::new(MAX_CONFLICT_DELAY);
+            for _ in 0..MAX_CONFLICT_COUNT {
+                (self
+                    .heartbeat
+                    .wait_for_sender(self.sender_check.confirm_sender()))
+                .await?;
+                content = match create_if_absent(self.build_key(&name)).await {
+                    Ok(content) => content,
+                    // A check that fails within the S3 client is no failure of the store.
+                    Err(error) => return self.sender_check.confirm_sender().await.and(Err(error)),
+                };
+                match content {
+                    KeyContent::Same => return Ok(name),
+                    KeyContent::Different | KeyContent::Unreadable => continue 'names,
+                    // S3 answered 409 because of a concurrent request, or a consumer took the file.
+                    KeyContent::Absent => backoff.sleep().await,
+                }
+            }
+            bail!("the store refused {MAX_CONFLICT_COUNT} writes of the free name {name:?}");
+        }
+        bail!("other files have the names {:?}", self.list_names())
+    }
+}
+
+/// The name, under the upload's work prefix, of the object that holds the bytes `part`.
+fn format_part_name(part: &Range<u64>) -> String {
+    format!("{:05}", part.start / PART_LENGTH)
+}

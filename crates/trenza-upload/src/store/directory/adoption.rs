@@ -1,0 +1,159 @@
+//! An operator's decision that a directory is the store.
+//!
+//! Invariant: the new ID has an epoch above every known one, and names each store that it replaces
+//! as an ancestor. Gateways therefore move to it by themselves, and never back.
+
+use std::collections::BTreeSet;
+use std::fs::{File, Metadata};
+use std::io;
+use std::os::unix::fs::{MetadataExt, fchown, lchown};
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use rustix::process::geteuid;
+
+use super::hidden_store::{lacks_marked_mount, mark_mount_point, retire_hidden_stores};
+use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
+use super::location::ensure_mounted;
+use super::record::{MARKER_DIRECTORY, StoreRecord, list_markers, normalize_path};
+use super::root::find_conflict;
+use super::root_directory::RootDirectory;
+use super::{METADATA_DIRECTORY, ignore_not_found};
+use crate::mount_table::MountTable;
+use crate::store::claim::{StoreClaim, StoreId};
+
+pub struct Adoption<'a> {
+    pub path: &'a Path,
+    pub state_directory: &'a Path,
+    /// A file of the gateway's user, who gets what root creates.
+    pub owner: Metadata,
+    pub peer_claims: Vec<StoreClaim>,
+}
+
+impl Adoption<'_> {
+    /// Makes the directory a new store, unless it is the store already.
+    pub fn initialize_store(&self) -> Result<StoreId> {
+        ensure_mounted(self.path)?;
+        fs_err::create_dir_all(self.path)?;
+        let (root, path) = (RootDirectory::open(self.path)?, normalize_path(self.path)?);
+        // Other nodes may continue to use the store at this node's former path.
+        let record = Some(self.read_record()).filter(|record| record.path == path);
+        let record = record.unwrap_or_default();
+        match read_id_file(&root)? {
+            IdFile::Absent => {
+                let store = self.generate_successor(&record, BTreeSet::new(), 0)?;
+                self.assign_id(&root, &record, store)
+            }
+            IdFile::Valid(store)
+                if (record.pin.as_ref()).is_none_or(|pin| pin.store.is_related_to(&store))
+                    && !lacks_marked_mount(
+                        &fs_err::canonicalize(self.path)?,
+                        &MountTable::read()?,
+                    )
+                    && find_conflict(&root, &store, self.list_claims(&record))?.is_none() =>
+            {
+                Ok(store)
+            }
+            _ => bail!(
+                "it has the {ID_FILE_PATH} of a copy or of another store: run `trenza store adopt` \
+                 to use it"
+            ),
+        }
+    }
+
+    /// Makes the directory the successor of the store that it was copied from, and of the pinned one.
+    /// With `is_separate` it succeeds no store, so other nodes keep theirs.
+    pub fn adopt_store(&self, is_separate: bool) -> Result<StoreId> {
+        ensure_mounted(self.path)?;
+        let (root, mut record) = (RootDirectory::open(self.path)?, self.read_record());
+        ensure!(
+            root.join("").read_dir()?.next().is_some() || record.matches_directory(&root)?,
+            "it is empty: mount or restore the store; or, to begin a new one, run `trenza store init`"
+        );
+        let (mut ancestors, mut epoch) = (list_markers(&root)?, 0);
+        if let IdFile::Valid(store) | IdFile::Copied(store) = read_id_file(&root)? {
+            ancestors.extend(store.list_lineage().cloned());
+            epoch = store.epoch;
+        }
+        let mut store = self.generate_successor(&record, ancestors, epoch)?;
+        if is_separate {
+            store.ancestors.clear();
+            record.conflict = None;
+            // The markers would relate the stores again at the next adoption.
+            ignore_not_found(std::fs::remove_dir_all(root.join(MARKER_DIRECTORY)))?;
+        }
+        self.assign_id(&root, &record, store)
+    }
+
+    /// These commands are the remedy for an invalid record, so it counts as absent.
+    fn read_record(&self) -> StoreRecord {
+        StoreRecord::read(self.state_directory).unwrap_or_default()
+    }
+
+    fn list_claims(&self, record: &StoreRecord) -> Vec<StoreClaim> {
+        [record.list_claims(), self.peer_claims.clone()].concat()
+    }
+
+    /// `ancestors` and `epoch` are those of the directory itself.
+    fn generate_successor(
+        &self,
+        record: &StoreRecord,
+        mut ancestors: BTreeSet<String>,
+        epoch: u64,
+    ) -> Result<StoreId> {
+        match &record.pin {
+            Some(pin) => ancestors.extend(pin.store.list_lineage().cloned()),
+            None => ancestors.extend(Some(record.marker.clone()).filter(|id| !id.is_empty())),
+        }
+        let mut store = StoreId::generate(epoch, ancestors);
+        for claim in self.list_claims(record) {
+            store.epoch = store.epoch.max(claim.store.epoch);
+            if claim.store.is_related_to(&store) {
+                store.ancestors.extend(claim.store.list_lineage().cloned());
+            }
+        }
+        ensure!(store.epoch < u64::MAX, "epoch {} is invalid", store.epoch);
+        store.epoch += 1;
+        Ok(store)
+    }
+
+    fn assign_id(
+        &self,
+        root: &RootDirectory,
+        record: &StoreRecord,
+        store: StoreId,
+    ) -> Result<StoreId> {
+        let (path, canonical_path) = (normalize_path(self.path)?, fs_err::canonicalize(self.path)?);
+        if record.path == path || !store.ancestors.is_empty() {
+            mark_mount_point(&canonical_path, (record.path == path).then_some(record))?;
+        }
+        root.create_directories(METADATA_DIRECTORY.as_ref())?;
+        root.sync_ancestors()?;
+        for path in [root.join("."), root.join(METADATA_DIRECTORY)] {
+            if self.needs_owner_change(&path.symlink_metadata()?) {
+                lchown(path, Some(self.owner.uid()), Some(self.owner.gid()))?;
+            }
+        }
+        self.change_owner(&write_id_file(root, &store, WriteMode::Replace)?)?;
+        // A gateway that is stopped now must refuse the earlier store at its next start.
+        if self.state_directory.try_exists()? {
+            let pin = record.build_claim(store.clone());
+            let new_record = record.with_pin(&path, root, pin);
+            self.change_owner(&new_record.write(self.state_directory)?)?;
+        }
+        retire_hidden_stores(&canonical_path, &store)?;
+        Ok(store)
+    }
+
+    fn needs_owner_change(&self, metadata: &Metadata) -> bool {
+        geteuid().is_root() && metadata.uid() == 0 && self.owner.uid() != 0
+    }
+
+    fn change_owner(&self, file: &File) -> io::Result<()> {
+        if self.needs_owner_change(&file.metadata()?) {
+            fchown(file, Some(self.owner.uid()), Some(self.owner.gid()))?;
+            file.sync_all()?;
+        }
+        Ok(())
+    }
+}

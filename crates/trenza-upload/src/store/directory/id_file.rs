@@ -1,0 +1,121 @@
+//! The file that makes a directory a store.
+//!
+//! Invariant: it is valid only as the inode that was written, in the directory that it was written
+//! for. No copy of the files, complete or not, is therefore a store.
+
+use std::fs::{File, Metadata};
+use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
+use std::time::{Duration, UNIX_EPOCH};
+
+use rustix::fs::{AtFlags, CWD, utimensat};
+use serde::{Deserialize, Serialize};
+
+use super::root_directory::RootDirectory;
+use super::{CURRENT_TIMESTAMPS, METADATA_DIRECTORY, create_staged_file, ignore_not_found};
+use crate::store::claim::StoreId;
+
+pub const ID_FILE_PATH: &str = ".trenza/store.json";
+const VERSION: u32 = 1;
+/// Holds 30,000 ancestors.
+const MAX_LENGTH: u64 = 1 << 20;
+
+/// Identifies an inode within its file system.
+#[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
+pub struct InodeId {
+    inode: u64,
+    birth_time: Option<Duration>,
+}
+
+impl InodeId {
+    pub fn new(metadata: &Metadata) -> Self {
+        let birth_time = metadata.created().ok();
+        Self {
+            inode: metadata.ino(),
+            birth_time: birth_time.and_then(|time| time.duration_since(UNIX_EPOCH).ok()),
+        }
+    }
+
+    /// Only some clients of a network file system may report birth times.
+    pub fn matches(&self, other: &Self) -> bool {
+        self.inode == other.inode
+            && (self.birth_time.zip(other.birth_time)).is_none_or(|(left, right)| left == right)
+    }
+}
+
+#[derive(Deserialize, Serialize)]
+struct Content {
+    version: u32,
+    store: StoreId,
+    file: InodeId,
+    /// A copy that consists of hard links has the same `file`.
+    directory: InodeId,
+}
+
+pub enum IdFile {
+    Absent,
+    /// Truncated, damaged, or of an unknown version.
+    Invalid,
+    Copied(StoreId),
+    Valid(StoreId),
+}
+
+pub fn read_id_file(root: &RootDirectory) -> io::Result<IdFile> {
+    let Some(file) = ignore_not_found(File::open(root.join(ID_FILE_PATH)))? else {
+        return Ok(IdFile::Absent);
+    };
+    let (file_id, mut bytes) = (InodeId::new(&file.metadata()?), Vec::new());
+    file.take(MAX_LENGTH).read_to_end(&mut bytes)?;
+    Ok(match serde_json::from_slice::<Content>(&bytes) {
+        Ok(content) if content.version == VERSION => {
+            match content.file.matches(&file_id) && content.directory.matches(&root.id.inode_id) {
+                true => IdFile::Valid(content.store),
+                false => IdFile::Copied(content.store),
+            }
+        }
+        _ => IdFile::Invalid,
+    })
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum WriteMode {
+    /// Keeps an existing file, so that nodes which start together agree on one ID.
+    Create,
+    Replace,
+    /// Replaces the file with one that is valid nowhere, and so makes the directory a mere copy.
+    Retire,
+}
+
+/// Writes the file atomically and durably, and returns it.
+pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> io::Result<File> {
+    root.create_directories(METADATA_DIRECTORY.as_ref())?;
+    let mut staged = create_staged_file(&root.join(METADATA_DIRECTORY))?;
+    let file_id = InodeId::new(&staged.as_file().metadata()?);
+    let content = Content {
+        version: VERSION,
+        store: store.clone(),
+        file: file_id,
+        directory: match mode {
+            WriteMode::Retire => file_id,
+            _ => root.id.inode_id,
+        },
+    };
+    let text = serde_json::to_string(&content)? + "\n";
+    staged.as_file_mut().write_all(text.as_bytes())?;
+    staged.as_file().sync_all()?;
+    let result = match mode {
+        WriteMode::Create => staged.persist_noclobber(root.join(ID_FILE_PATH)),
+        _ => staged.persist(root.join(ID_FILE_PATH)),
+    };
+    let file = match result {
+        Err(error) if error.error.kind() == ErrorKind::AlreadyExists => error.file.into_file(),
+        result => result?,
+    };
+    root.sync_directories(METADATA_DIRECTORY).map(|()| file)
+}
+
+/// Keeps the file from a cleanup job that deletes files by their age.
+pub fn renew_id_file_times(root: &RootDirectory) {
+    let path = root.join(ID_FILE_PATH);
+    let _ = utimensat(CWD, path, &CURRENT_TIMESTAMPS, AtFlags::empty());
+}

@@ -1,0 +1,304 @@
+//! The file of an unfinished upload, which one attempt at a time writes.
+//!
+//! The file's name is a [`Checkpoint`], and only the attempt that chose the name writes to it. An
+//! attempt takes the file over by renaming it under `flock`. Each write takes that lock and checks
+//! the name, so a gateway that was paused for any length of time changes nothing afterwards.
+//!
+//! A restore from a snapshot of hard links can give a saved file such a name again. A file with a
+//! second link is therefore never truncated or rewritten.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use rustix::fs::{AtFlags, CWD, utimensat};
+use tokio::task::block_in_place;
+
+use super::checkpoint::Checkpoint;
+use super::direct_io::{read_blocks, write_blocks_at};
+use super::root::StoreRoot;
+use super::space::{SpaceManager, get_allocated_bytes};
+use super::{CURRENT_TIMESTAMPS, STAGED_NAME_PREFIX, ignore_not_found};
+use crate::store::{HashMismatch, Upload};
+use crate::{Cause, PART_LENGTH};
+
+/// A fast upload syncs this often instead of after each part.
+const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
+/// A write that holds the lock for longer is that of a paused gateway.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// While a file is only read, its mtime is renewed this often, so that its upload does not look idle.
+const ACTIVITY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Holds no descriptor between writes, so that uploads use none up and do not prevent an unmount.
+pub struct PartialFile<'a> {
+    upload: &'a Upload,
+    directory: PathBuf,
+    name: String,
+    /// Covers every byte that has been written, and so may be ahead of `name`.
+    checkpoint: Checkpoint,
+    checkpoint_time: Instant,
+    activity_time: Mutex<Instant>,
+}
+
+impl<'a> PartialFile<'a> {
+    /// Takes over or creates the upload's file, and reserves the space for all of it.
+    pub async fn acquire(
+        root: &StoreRoot,
+        space: &SpaceManager,
+        upload: &'a Upload,
+    ) -> Result<Self> {
+        let (prefix, size) = (upload.build_work_prefix(), upload.manifest.size);
+        let root_directory = root.open()?;
+        let directory = root_directory.join(&prefix);
+        let latest = (list_checkpoints(&directory)?.into_iter())
+            .filter(|(_, checkpoint)| checkpoint.size == size)
+            .max_by_key(|(_, checkpoint)| checkpoint.offset);
+        let (old_path, checkpoint) = latest.unzip();
+        remove_staged_files(&directory)?;
+        let checkpoint = checkpoint.unwrap_or(Checkpoint {
+            size,
+            ..Checkpoint::default()
+        });
+        let name = checkpoint.generate_name();
+        let path = directory.join(&name);
+        match old_path {
+            Some(old_path) => take_over_file(space, upload, &old_path, &path, &checkpoint)
+                .await
+                .map_err(classify_read_error)?,
+            None => {
+                space
+                    .create_reserved_file(&directory, size)?
+                    .persist(&path)?;
+            }
+        }
+        Ok(Self {
+            upload,
+            directory: root.path().join(prefix),
+            name,
+            checkpoint,
+            checkpoint_time: Instant::now(),
+            activity_time: Mutex::new(Instant::now()),
+        })
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    /// The number of bytes that have been written.
+    pub fn offset(&self) -> u64 {
+        self.checkpoint.offset
+    }
+
+    /// After an error the attempt must end, because the checkpoint is ahead of the file.
+    pub fn append(&mut self, blocks: &[Bytes]) -> Result<()> {
+        let offset = self.checkpoint.offset;
+        // Hashing first hides the cache misses on `blocks`.
+        blocks
+            .iter()
+            .for_each(|block| self.checkpoint.advance(block));
+        (self.write_under_lock(blocks, offset)).map_err(classify_error)?;
+        self.upload.heartbeat.record_io();
+        Ok(())
+    }
+
+    fn write_under_lock(&self, blocks: &[Bytes], offset: u64) -> io::Result<()> {
+        let path = self.build_path();
+        let file = open_for_writing(&path)?;
+        file.try_lock()?;
+        // This fails if the file was taken over between the open and the lock.
+        let metadata = path.metadata()?;
+        if metadata.nlink() > 1 && metadata.len() >= self.checkpoint.size {
+            return Err(ErrorKind::NotFound.into());
+        }
+        write_blocks_at(&file, blocks, offset)?;
+        file.unlock()
+    }
+
+    pub fn is_checkpoint_due(&self) -> bool {
+        self.checkpoint.is_complete()
+            || (self.checkpoint.is_at_part_end()
+                && self.checkpoint_time.elapsed() >= MIN_CHECKPOINT_INTERVAL)
+    }
+
+    /// Syncs the written bytes, which must end a part, and then records them in the name. A power loss can
+    /// restore an earlier name, which is a valid checkpoint too. The last checkpoint verifies the hash.
+    pub fn save_checkpoint(&mut self) -> Result<()> {
+        if self.checkpoint.is_complete() {
+            self.upload.verify_hash(self.checkpoint.hash.clone())?;
+        }
+        self.sync_and_rename().map_err(classify_error)
+    }
+
+    fn sync_and_rename(&mut self) -> io::Result<()> {
+        let (path, new_name) = (self.build_path(), self.checkpoint.generate_name());
+        let file = open_for_writing(&path)?;
+        file.sync_all()?;
+        fs::rename(path, self.directory.join(&new_name))?;
+        (self.name, self.checkpoint_time) = (new_name, Instant::now());
+        Ok(())
+    }
+
+    /// Reads the complete file back, because no metadata shows every change of its content.
+    pub fn verify_content(&self) -> Result<()> {
+        let file = File::open(self.build_path()).map_err(classify_error)?;
+        let mut crc = crc32fast::Hasher::new();
+        read_blocks(&file, |block| {
+            crc.update(block);
+            self.record_activity();
+            Ok(())
+        })
+        .map_err(classify_read_error)?;
+        ensure!(
+            crc.finalize() == self.checkpoint.crc.clone().finalize(),
+            HashMismatch
+        );
+        Ok(())
+    }
+
+    /// Shows this node and the others that the upload progresses, although nothing is written.
+    pub fn record_activity(&self) {
+        self.upload.heartbeat.record_io();
+        let mut activity_time = self.activity_time.lock().unwrap();
+        if activity_time.elapsed() >= ACTIVITY_INTERVAL {
+            *activity_time = Instant::now();
+            // If the file was taken over or removed, its publication fails.
+            let _ = utimensat(
+                CWD,
+                self.build_path(),
+                &CURRENT_TIMESTAMPS,
+                AtFlags::empty(),
+            );
+        }
+    }
+
+    fn build_path(&self) -> PathBuf {
+        self.directory.join(&self.name)
+    }
+}
+
+/// Moves the content that `checkpoint` describes to `new_path`, where no other attempt writes.
+async fn take_over_file(
+    space: &SpaceManager,
+    upload: &Upload,
+    old_path: &Path,
+    new_path: &Path,
+    checkpoint: &Checkpoint,
+) -> io::Result<()> {
+    if checkpoint.is_complete() {
+        // It may be published already, and nothing writes to it.
+        return fs::rename(old_path, new_path);
+    }
+    let file = open_for_writing(old_path)?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    let has_one_link = file.metadata()?.nlink() == 1;
+    while has_one_link && Instant::now() < deadline {
+        match file.try_lock() {
+            Ok(()) => {
+                space.reserve_space(&file, checkpoint.size)?;
+                fs::rename(old_path, new_path)?;
+                return file.unlock();
+            }
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(LOCK_POLL_INTERVAL).await,
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+    }
+    // A paused gateway will finish its write when it resumes, so this attempt continues in a copy.
+    let mut copy = space.create_reserved_file(&new_path.with_file_name(""), checkpoint.size)?;
+    block_in_place(|| {
+        let mut content = file.take(checkpoint.offset);
+        while io::copy(&mut content.by_ref().take(PART_LENGTH), copy.as_file_mut())? > 0 {
+            upload.heartbeat.record_io();
+        }
+        copy.as_file().sync_all()
+    })?;
+    copy.persist(new_path)?;
+    ignore_not_found(fs::remove_file(old_path)).map(drop)
+}
+
+/// Frees the space past the checkpoint of each file in `directory`. This ends any attempt that owns
+/// one, and the next attempt reserves the space again.
+pub fn release_reservations(directory: &Path) -> io::Result<()> {
+    for (path, checkpoint) in list_checkpoints(directory)? {
+        let metadata = path.metadata()?;
+        let has_reservation = get_allocated_bytes(&metadata) >= checkpoint.size;
+        if !checkpoint.is_complete() && has_reservation && metadata.nlink() == 1 {
+            let file = open_for_writing(&path)?;
+            file.try_lock()?;
+            fs::rename(path, directory.join(checkpoint.generate_name()))?;
+            file.set_len(checkpoint.offset)?;
+            // The mtime tells for how long the upload has been idle.
+            file.set_modified(metadata.modified()?)?;
+            file.unlock()?;
+        }
+    }
+    Ok(())
+}
+
+/// Removes the copies that crashed attempts have left. Each can be as large as the upload, and
+/// leave no space to complete it.
+fn remove_staged_files(directory: &Path) -> io::Result<()> {
+    for entry in ignore_not_found(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        let entry = entry?;
+        if entry
+            .file_name()
+            .as_encoded_bytes()
+            .starts_with(STAGED_NAME_PREFIX.as_bytes())
+        {
+            ignore_not_found(fs::remove_file(entry.path()))?;
+        }
+    }
+    Ok(())
+}
+
+fn list_checkpoints(directory: &Path) -> io::Result<Vec<(PathBuf, Checkpoint)>> {
+    let mut checkpoints = Vec::new();
+    for entry in ignore_not_found(fs::read_dir(directory))?
+        .into_iter()
+        .flatten()
+    {
+        let entry = entry?;
+        let checkpoint = Checkpoint::parse_name(&entry.file_name().to_string_lossy());
+        checkpoints.extend(checkpoint.map(|checkpoint| (entry.path(), checkpoint)));
+    }
+    Ok(checkpoints)
+}
+
+fn open_for_writing(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).open(path)
+}
+
+/// Whether the disk, or a file system with checksums, has found stored bytes unreadable.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(
+        error.raw_os_error(),
+        Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN)
+    )
+}
+
+/// Unreadable bytes count as wrong ones, so that the upload is deleted and sent again.
+pub fn classify_read_error(error: io::Error) -> anyhow::Error {
+    match is_damage(&error) {
+        true => anyhow::Error::from(error).context(HashMismatch),
+        false => classify_error(error),
+    }
+}
+
+/// The loss of the file to another attempt is no failure of the store, so the sender resumes.
+pub fn classify_error(error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        ErrorKind::NotFound | ErrorKind::WouldBlock | ErrorKind::StaleNetworkFileHandle => {
+            anyhow!("the unfinished upload was taken over or removed").context(Cause::Interrupted)
+        }
+        _ => error.into(),
+    }
+}

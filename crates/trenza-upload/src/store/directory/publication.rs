@@ -1,0 +1,235 @@
+//! Gives a complete file its name in a vehicle's directory, durably.
+//!
+//! A failed sync of a directory leaves its entries in the page cache as if they were written, so the
+//! next sync succeeds without writing them (journal/receipt-after-a-failed-directory-sync.md).
+
+use std::collections::HashMap;
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use sha2::{Digest, Sha256};
+
+use super::direct_io::read_blocks;
+use super::partial_file::{classify_error, is_damage};
+use super::root_directory::RootDirectory;
+use super::{create_staged_file, ignore_not_found};
+use crate::store::{KeyContent, Upload, WORK_PREFIX};
+
+/// Set on a file whose directory entry may be only in the page cache. The sticky bit has no other
+/// meaning for a file, needs no space, and reaches every process that can see that entry.
+const UNSYNCED_MODE: u32 = libc::S_ISVTX;
+
+#[derive(Default)]
+pub struct Publisher {
+    vehicles: Mutex<HashMap<String, Arc<VehicleState>>>,
+}
+
+#[derive(Default)]
+struct VehicleState {
+    /// Keeps files out of a new directory until its own entry is synced.
+    creation_lock: tokio::sync::Mutex<()>,
+    /// Locked during a sync.
+    sync_times: tokio::sync::Mutex<SyncTimes>,
+}
+
+#[derive(Default)]
+struct SyncTimes {
+    /// The start of the last sync that succeeded.
+    success_time: Option<Instant>,
+    /// The end of the last sync that failed.
+    failure_time: Option<Instant>,
+}
+
+/// One attempt's access to the directory of its vehicle.
+pub struct VehicleDirectory<'a> {
+    root: &'a RootDirectory,
+    upload: &'a Upload,
+    state: Arc<VehicleState>,
+    /// Open since before the attempt's link, so it sees each later write error.
+    file: File,
+    open_time: Instant,
+}
+
+impl Publisher {
+    /// Creates the directory of the upload's vehicle if it is absent.
+    pub async fn open_directory<'a>(
+        &self,
+        root: &'a RootDirectory,
+        upload: &'a Upload,
+    ) -> Result<VehicleDirectory<'a>> {
+        let (vehicle, open_time) = (&upload.vehicle, Instant::now());
+        let state = Arc::clone((self.vehicles.lock().unwrap().entry(vehicle.clone())).or_default());
+        let creation_guard = state.creation_lock.lock().await;
+        if !root.join(vehicle).try_exists()? {
+            root.create_directories(vehicle.as_ref())?;
+        }
+        drop(creation_guard);
+        verify_directory_name(root, vehicle)?;
+        Ok(VehicleDirectory {
+            root,
+            upload,
+            state,
+            file: File::open(root.join(vehicle)).map_err(classify_error)?,
+            open_time,
+        })
+    }
+}
+
+impl VehicleDirectory<'_> {
+    /// Links the synced file at `source_path` to `path` unless that exists, and reports what `path`
+    /// then holds. `on_read` is called for each block of a file that is read.
+    pub async fn link_file(
+        &self,
+        source_path: &Path,
+        path: &Path,
+        on_read: &impl Fn(),
+    ) -> Result<KeyContent> {
+        match fs::hard_link(source_path, path) {
+            Ok(()) => self.sync_entry(path).await.map(|()| KeyContent::Same),
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                self.confirm_file(path, on_read).await
+            }
+            Err(error) => Err(classify_error(error)),
+        }
+    }
+
+    /// Reports what `path` holds, and makes it durable if that is the upload. It may be the work of a
+    /// concurrent attempt, of a process that was killed before it synced, or of a copy of the store.
+    pub async fn confirm_file(&self, path: &Path, on_read: &impl Fn()) -> Result<KeyContent> {
+        let Some(metadata) = ignore_not_found(path.symlink_metadata())? else {
+            return Ok(KeyContent::Absent);
+        };
+        if !metadata.is_file() || metadata.len() != self.upload.manifest.size {
+            return Ok(KeyContent::Different);
+        }
+        let file = match File::open(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(KeyContent::Absent),
+            // A consumer has taken the file over.
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                return Ok(KeyContent::Unreadable);
+            }
+            result => result?,
+        };
+        file.sync_all()?;
+        let mut content = self.compare_file(&file, on_read)?;
+        if content == KeyContent::Same && is_unsynced(&file.metadata()?) {
+            content = self.rewrite_entry(&file, path, on_read)?;
+        }
+        if content == KeyContent::Same {
+            self.sync_entry(path).await?;
+        }
+        Ok(content)
+    }
+
+    fn compare_file(&self, file: &File, on_read: &impl Fn()) -> Result<KeyContent> {
+        let mut hash = Sha256::new();
+        let result = read_blocks(file, |block| {
+            hash.update(block);
+            on_read();
+            Ok(())
+        });
+        match result {
+            Err(error) if is_damage(&error) => Ok(KeyContent::Different),
+            result => Ok(result.map(|()| self.upload.compare_hash(hash))?),
+        }
+    }
+
+    /// Exchanges `file`, which is at `path`, for a copy, so that the entry is written again. Removing
+    /// it instead could lose a file for which another gateway has given a receipt.
+    fn rewrite_entry(&self, file: &File, path: &Path, on_read: &impl Fn()) -> Result<KeyContent> {
+        let directory = self.root.join(WORK_PREFIX).join(&self.upload.vehicle);
+        fs::create_dir_all(&directory)?;
+        let mut copy = create_staged_file(&directory)?;
+        read_blocks(file, |block| {
+            on_read();
+            io::Write::write_all(copy.as_file_mut(), block)
+        })?;
+        copy.as_file().sync_all()?;
+        ensure!(
+            self.compare_file(copy.as_file(), on_read)? == KeyContent::Same,
+            "the copy of a file whose sync had failed is damaged"
+        );
+        let exchange = || renameat_with(CWD, copy.path(), CWD, path, RenameFlags::EXCHANGE);
+        match exchange() {
+            Ok(()) if copy.path().metadata()?.ino() == file.metadata()?.ino() => {
+                Ok(KeyContent::Same)
+            }
+            // A consumer has removed the file, and another has taken its name.
+            Ok(()) => {
+                let result = exchange().map_err(Into::into);
+                let result = result.and_then(|()| self.root.sync_directories(&self.upload.vehicle));
+                copy.disable_cleanup(result.is_err());
+                Ok(result.map(|()| KeyContent::Different)?)
+            }
+            Err(Errno::NOENT) => Ok(KeyContent::Absent),
+            // The file system cannot exchange files, so the upload's other name gets a new entry.
+            Err(Errno::INVAL | Errno::NOSYS) => Ok(KeyContent::Different),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Syncs the entry at `path`, and marks its file if that fails.
+    async fn sync_entry(&self, path: &Path) -> Result<()> {
+        let request_time = Instant::now();
+        let mut times = self.state.sync_times.lock().await;
+        let mut sync = || {
+            // Concurrent uploads share any sync that has started since their links were created.
+            if times.success_time <= Some(request_time) {
+                let start_time = Instant::now();
+                (self.root.sync_directories(&self.upload.vehicle))
+                    .inspect_err(|_| times.failure_time = Some(Instant::now()))?;
+                times.success_time = Some(start_time);
+            }
+            if times.failure_time >= Some(self.open_time) {
+                return Err(io::Error::other("a sync of the vehicle's directory failed"));
+            }
+            check_write_errors(&self.file)
+        };
+        if let Err(error) = sync() {
+            if let Some(metadata) = ignore_not_found(path.metadata())? {
+                let _ = fs::set_permissions(
+                    path,
+                    Permissions::from_mode(metadata.mode() | UNSYNCED_MODE),
+                );
+            }
+            return Err(error.into());
+        }
+        Ok(())
+    }
+}
+
+fn is_unsynced(metadata: &Metadata) -> bool {
+    metadata.mode() & UNSYNCED_MODE != 0
+}
+
+/// Reports a write error since `file` was opened, even if another process's sync has reported it.
+pub fn check_write_errors(file: &File) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and the call takes no pointer.
+    let result =
+        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WAIT_BEFORE) };
+    Ok(nix::errno::Errno::result(result).map(drop)?)
+}
+
+/// Fails if `vehicle` leads to another vehicle's directory, because the file system ignores letter
+/// case or final dots.
+fn verify_directory_name(root: &RootDirectory, vehicle: &str) -> Result<()> {
+    let other_spellings = [vehicle.to_ascii_lowercase(), vehicle.to_ascii_uppercase()];
+    let may_be_alias = vehicle.ends_with('.')
+        || (other_spellings.iter()).any(|name| name != vehicle && root.join(name).exists());
+    if may_be_alias {
+        let mut entries = fs::read_dir(root.join(""))?.flatten();
+        ensure!(
+            entries.any(|entry| entry.file_name() == vehicle),
+            "upload_store does not distinguish the vehicle name {vehicle:?} from another"
+        );
+    }
+    Ok(())
+}

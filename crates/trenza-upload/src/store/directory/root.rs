@@ -1,0 +1,336 @@
+//! Decides whether the directory at the store's path is the store (journal/store-identity.md).
+//!
+//! Invariant: a receipt comes only from a directory that has a valid ID file which no known claim
+//! excludes, and in which this process has written and pinned a generation since it was mounted.
+
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
+use tracing::{debug, info, warn};
+
+use super::generation::{GENERATION_DIRECTORY, read_generation, write_generation};
+use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
+use super::location::{ensure_mounted, open_first_store};
+use super::record::{StoreRecord, list_markers, normalize_path};
+use super::root_directory::{MountId, RootDirectory};
+use super::space::is_out_of_space;
+use crate::mount_table::read_unique_mount_id;
+use crate::store::claim::{Conflict, StoreClaim, StoreClaims, StoreId};
+
+/// While the pinned ID stays at the path, the mounts and the claims are checked at most this often.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A gateway that saves files begins a generation this often, so an older clone of the disk is refused.
+const GENERATION_INTERVAL: Duration = Duration::from_secs(10);
+const ADVICE: &str = "mount the store; or run `trenza store adopt` to use this directory once it \
+                      is complete, or `trenza store init` to begin a new store";
+
+#[derive(Debug, thiserror::Error)]
+enum Refusal {
+    #[error("it has no {ID_FILE_PATH}")]
+    NoIdFile,
+    #[error("its {ID_FILE_PATH} is invalid")]
+    InvalidIdFile,
+    #[error("it is a copy, or has been replaced by one")]
+    Copy,
+    #[error("it is store {0:?}, which this gateway has not used")]
+    OtherStore(String),
+    #[error(transparent)]
+    Conflict(Conflict),
+    #[error("{1}, as {0} reports")]
+    PeerConflict(String, Conflict),
+}
+
+impl Refusal {
+    fn into_error(self) -> anyhow::Error {
+        anyhow!("the directory is not the store, because {self}: {ADVICE}")
+    }
+}
+
+#[derive(Default)]
+struct State {
+    /// `None` while the file cannot be read.
+    record: Option<StoreRecord>,
+    /// The mount on which this process has pinned a generation.
+    pinned_mount_id: Option<MountId>,
+    /// The time of the last complete check, if that has succeeded.
+    check_time: Option<Instant>,
+}
+
+pub struct StoreRoot {
+    path: PathBuf,
+    state_directory: PathBuf,
+    claims: Arc<StoreClaims>,
+    /// Locked during accesses to the store, which can block.
+    state: Mutex<State>,
+    last_error: Mutex<Option<String>>,
+    needs_generation: AtomicBool,
+}
+
+impl StoreRoot {
+    /// Does not access `path`.
+    pub fn new(path: &Path, state_directory: &Path, claims: Arc<StoreClaims>) -> Self {
+        let record = StoreRecord::read(state_directory).ok();
+        claims.set_own_claims(record.iter().flat_map(StoreRecord::list_claims).collect());
+        Self {
+            path: path.to_owned(),
+            state_directory: state_directory.to_owned(),
+            claims,
+            state: Mutex::new(State {
+                record,
+                ..State::default()
+            }),
+            last_error: Mutex::default(),
+            needs_generation: AtomicBool::new(false),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Why the last [`Self::open`] has failed. Does not block.
+    pub fn get_error(&self) -> Option<String> {
+        self.last_error.lock().unwrap().clone()
+    }
+
+    /// Fails unless the directory that is now at the path is the store.
+    pub fn open(&self) -> Result<RootDirectory> {
+        let result = self.open_pinned_directory().map_or_else(
+            || self.verify_path(&mut self.state.lock().unwrap(), false),
+            Ok,
+        );
+        let path = self.path.display();
+        let result =
+            result.map_err(|error| anyhow!("upload_store {path} is unavailable: {error:#}"));
+        *self.last_error.lock().unwrap() = result.as_ref().err().map(ToString::to_string);
+        result
+    }
+
+    /// Fails like a full disk if `root` had no space for its ID file or a generation. Such a store
+    /// opens, so that its idle uploads can be deleted, but may give no receipt.
+    pub fn ensure_pinned(&self, root: &RootDirectory) -> io::Result<()> {
+        match self.state.lock().unwrap().pinned_mount_id == Some(root.mount_id) {
+            true => Ok(()),
+            false => Err(Errno::NOSPC.into()),
+        }
+    }
+
+    /// Makes the present state of the store distinguishable from earlier ones.
+    pub fn request_generation(&self) {
+        self.needs_generation.store(true, Relaxed);
+    }
+
+    pub async fn run_generation_loop(&self) {
+        loop {
+            tokio::time::sleep(GENERATION_INTERVAL).await;
+            self.flush_generation();
+        }
+    }
+
+    /// Begins a generation if one has been requested.
+    pub fn flush_generation(&self) {
+        let mut state = self.state.lock().unwrap();
+        if self.needs_generation.swap(false, Relaxed)
+            && let Err(error) = self.verify_path(&mut state, true)
+        {
+            debug!(%error, "cannot begin a generation in upload_store");
+        }
+    }
+
+    /// Keeps the pin, the status and the log current while this node has no upload.
+    pub async fn watch_path(&self) {
+        let (mut verified_inputs, mut logged_error) = (None, None);
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            // An open directory would make `umount` fail, so an unchanged store is not opened.
+            let metadata = self.path.join(ID_FILE_PATH).metadata().ok();
+            let inputs = Some((
+                metadata.map(|file| (file.dev(), file.ino(), file.ctime(), file.ctime_nsec())),
+                read_unique_mount_id(&self.path),
+                self.claims.list_peer_claims(),
+            ));
+            if inputs != verified_inputs || self.get_error().is_some() {
+                self.state.lock().unwrap().check_time = None;
+                let is_pinned = (self.open()).is_ok_and(|root| self.ensure_pinned(&root).is_ok());
+                verified_inputs = inputs.filter(|_| is_pinned);
+            }
+            let error = self.get_error();
+            match &error {
+                _ if error == logged_error => {}
+                Some(error) => warn!(error, "uploads fail until upload_store is available"),
+                None => info!("upload_store is available"),
+            }
+            logged_error = error;
+        }
+    }
+
+    /// Succeeds if the path still leads to the directory of a recent complete check.
+    fn open_pinned_directory(&self) -> Option<RootDirectory> {
+        let state = self.state.lock().unwrap();
+        (state.check_time).filter(|time| time.elapsed() < CHECK_INTERVAL)?;
+        let pinned_id = state.record.as_ref()?.pin.as_ref()?.store.id.clone();
+        let mount_id = state.pinned_mount_id?;
+        drop(state);
+        let root = RootDirectory::open(&self.path).ok()?;
+        let has_id =
+            matches!(read_id_file(&root), Ok(IdFile::Valid(store)) if store.id == pinned_id);
+        (has_id && root.mount_id == mount_id).then_some(root)
+    }
+
+    /// The complete check. It begins a generation for a new ID or mount, or if `is_generation_due`.
+    fn verify_path(&self, state: &mut State, is_generation_due: bool) -> Result<RootDirectory> {
+        state.check_time = None;
+        let record = match &mut state.record {
+            Some(record) => record,
+            record => record.insert(
+                StoreRecord::read(&self.state_directory)
+                    .map_err(|error| anyhow!("{error:#}: run `trenza store adopt`"))?,
+            ),
+        };
+        if record.load_adoption(&self.state_directory) {
+            state.pinned_mount_id = None;
+        }
+        // The answers must be complete before they are checked.
+        let has_answers = self.claims.has_first_query_ended();
+        let path = normalize_path(&self.path)?;
+        ensure_mounted(&self.path)?;
+        let is_recorded_path = record.path == path;
+        let root = match is_recorded_path {
+            true => {
+                RootDirectory::open(&self.path).map_err(|error| anyhow!("{error}: {ADVICE}"))?
+            }
+            false => open_first_store(&self.path, &self.state_directory)?,
+        };
+        let store = match identify_store(&root, is_recorded_path.then_some(record)) {
+            Err(error) if is_out_of_space(&error) => {
+                state.pinned_mount_id = None;
+                return Ok(root);
+            }
+            result => result?,
+        };
+        self.check_claims(&root, &store, record)?;
+        if (record.pin.as_ref()).is_none_or(|pin| pin.store.id != store.id) {
+            state.pinned_mount_id = None;
+            // An operator's decision is announced before the pin, for peers that start at the same time.
+            if store.epoch > 0 {
+                let claim = record.build_claim(store.clone());
+                (self.claims).set_own_claims([record.list_claims(), vec![claim]].concat());
+            }
+        }
+        state.pinned_mount_id.take_if(|id| *id != root.mount_id);
+        if has_answers && (is_generation_due || state.pinned_mount_id.is_none()) {
+            if state.pinned_mount_id.is_none() {
+                root.sync_ancestors()?;
+            }
+            let pin = match begin_generation(&root, store, record) {
+                Err(error) if is_out_of_space(&error) => return Ok(root),
+                // The unit's writable bind mount has moved away with the former directory.
+                Err(error) if access(root.join(""), Access::WRITE_OK) == Err(Errno::ROFS) => {
+                    bail!(
+                        "{error:#}: if the store was moved, run `systemctl reload trenza-gateway`"
+                    )
+                }
+                result => result?,
+            };
+            self.replace_record(record, record.with_pin(&path, &root, pin))?;
+            state.pinned_mount_id = Some(root.mount_id);
+        }
+        state.check_time = Some(Instant::now());
+        Ok(root)
+    }
+
+    /// Fails if a claim of this gateway or of a peer excludes `store` in `root`.
+    fn check_claims(
+        &self,
+        root: &RootDirectory,
+        store: &StoreId,
+        record: &mut StoreRecord,
+    ) -> Result<()> {
+        if let Some((_, conflict)) = find_conflict(root, store, record.list_claims())? {
+            bail!(Refusal::Conflict(conflict).into_error());
+        }
+        for (source, claims) in self.claims.list_peer_claims() {
+            if let Some((claim, conflict)) = find_conflict(root, store, claims)? {
+                // The refusal must outlast a restart during which that peer is down.
+                let mut new_record = record.clone();
+                new_record.conflict = Some(claim);
+                self.replace_record(record, new_record)?;
+                bail!(Refusal::PeerConflict(source, conflict).into_error());
+            }
+        }
+        Ok(())
+    }
+
+    fn replace_record(&self, record: &mut StoreRecord, new_record: StoreRecord) -> Result<()> {
+        new_record.write(&self.state_directory)?;
+        self.claims.set_own_claims(new_record.list_claims());
+        *record = new_record;
+        Ok(())
+    }
+}
+
+/// Returns the ID of `root`, and creates it in a new store or in that of an earlier release.
+/// `record` is `None` at the first use of the path.
+fn identify_store(root: &RootDirectory, record: Option<&StoreRecord>) -> Result<StoreId> {
+    let needs_no_id = match record {
+        Some(record) => record.pin.is_none() && record.matches_directory(root)?,
+        None => true,
+    };
+    // Generations follow the ID file, so with them its absence shows an incomplete copy.
+    if needs_no_id
+        && !root.join(GENERATION_DIRECTORY).try_exists()?
+        && !root.join(ID_FILE_PATH).try_exists()?
+    {
+        let store = StoreId::generate(0, list_markers(root)?);
+        write_id_file(root, &store, WriteMode::Create)?;
+    }
+    let store = match read_id_file(root)? {
+        IdFile::Valid(store) => store,
+        IdFile::Absent => bail!(Refusal::NoIdFile.into_error()),
+        IdFile::Invalid => bail!(Refusal::InvalidIdFile.into_error()),
+        IdFile::Copied(_) => bail!(Refusal::Copy.into_error()),
+    };
+    let is_related = |record: &StoreRecord| match &record.pin {
+        Some(pin) => pin.store.is_related_to(&store),
+        None => store.epoch > 0 && store.ancestors.contains(&record.marker),
+    };
+    ensure!(
+        needs_no_id || record.is_some_and(is_related),
+        Refusal::OtherStore(store.id).into_error()
+    );
+    Ok(store)
+}
+
+/// Returns the first of `claims` that excludes `store` in `root`.
+pub fn find_conflict(
+    root: &RootDirectory,
+    store: &StoreId,
+    claims: Vec<StoreClaim>,
+) -> io::Result<Option<(StoreClaim, Conflict)>> {
+    for claim in claims {
+        if let Some(conflict) = claim.find_conflict(store, read_generation(root, &claim.marker)?) {
+            return Ok(Some((claim, conflict)));
+        }
+    }
+    Ok(None)
+}
+
+/// Increases this gateway's counter in `root`, and returns the claim to it.
+fn begin_generation(
+    root: &RootDirectory,
+    store: StoreId,
+    record: &StoreRecord,
+) -> Result<StoreClaim> {
+    let mut claim = record.build_claim(store);
+    claim.generation = read_generation(root, &claim.marker)?.saturating_add(1);
+    write_generation(root, &claim.marker, claim.generation)?;
+    Ok(claim)
+}

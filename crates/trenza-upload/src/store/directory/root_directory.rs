@@ -1,0 +1,109 @@
+//! An open directory of a store, and its identity.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, StatxFlags, statx};
+use serde::{Deserialize, Serialize};
+
+use super::id_file::InodeId;
+use crate::mount_table::STATX_MNT_ID_UNIQUE;
+
+#[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
+pub struct DirectoryId {
+    pub file_system_id: u64,
+    #[serde(flatten)]
+    pub inode_id: InodeId,
+}
+
+/// Differs between a disk and its clone, which have one [`DirectoryId`]. A reboot invalidates it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct MountId {
+    device: u64,
+    /// Linux reports none before 5.8, and reuses it before 6.8. That only delays a generation.
+    mount: Option<u64>,
+}
+
+/// Paths from [`Self::join`] stay in this directory even if it is unmounted or renamed.
+pub struct RootDirectory {
+    file: File,
+    pub id: DirectoryId,
+    pub mount_id: MountId,
+}
+
+impl RootDirectory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        let metadata = file.metadata()?;
+        let id = DirectoryId {
+            file_system_id: rustix::fs::fstatvfs(&file)?.f_fsid,
+            inode_id: InodeId::new(&metadata),
+        };
+        let mask = StatxFlags::MNT_ID | StatxFlags::from_bits_retain(STATX_MNT_ID_UNIQUE);
+        let status = statx(&file, "", AtFlags::EMPTY_PATH, mask).ok();
+        let mount_id = MountId {
+            device: metadata.dev(),
+            mount: status.map(|status| status.stx_mnt_id),
+        };
+        Ok(Self { file, id, mount_id })
+    }
+
+    /// Whether both are one directory on one device, and not clones.
+    pub fn is_same_instance(&self, other: &Self) -> bool {
+        (self.id, self.mount_id.device) == (other.id, other.mount_id.device)
+    }
+
+    /// The result is valid until `self` is dropped.
+    pub fn join(&self, relative_path: impl AsRef<Path>) -> PathBuf {
+        Path::new(&format!("/proc/thread-self/fd/{}", self.file.as_raw_fd())).join(relative_path)
+    }
+
+    /// Syncs the directory at `relative_path` and its ancestors, up to the root.
+    pub fn sync_directories(&self, relative_path: impl AsRef<Path>) -> io::Result<()> {
+        (relative_path.as_ref().ancestors())
+            .try_for_each(|path| File::open(self.join(path))?.sync_all())
+    }
+
+    /// Creates and syncs the missing directories of `relative_path`. A failure removes them again,
+    /// because a second sync would succeed without writing their entries.
+    pub fn create_directories(&self, relative_path: &Path) -> io::Result<()> {
+        let Some(parent_path) = relative_path.parent() else {
+            return Ok(());
+        };
+        let mut created_paths = Vec::new();
+        let mut create_and_sync = || {
+            let mut path = self.join("");
+            for name in relative_path {
+                path.push(name);
+                match fs::create_dir(&path) {
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                    result => result.map(|()| created_paths.push(path.clone()))?,
+                }
+            }
+            self.sync_directories(parent_path)
+        };
+        create_and_sync().inspect_err(|_| {
+            for path in created_paths.iter().rev() {
+                let _ = fs::remove_dir(path);
+            }
+        })
+    }
+
+    /// Syncs the entries that lead to this directory within its file system, which its operator or a
+    /// killed gateway may just have created.
+    pub fn sync_ancestors(&self) -> io::Result<()> {
+        let device = self.file.metadata()?.dev();
+        for path in fs::canonicalize(self.join(""))?.ancestors() {
+            match File::open(path) {
+                Ok(ancestor) if ancestor.metadata()?.dev() != device => break,
+                Ok(ancestor) => ancestor.sync_all()?,
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,193 @@
+//! Admission to a directory store. An upload starts only once the space for its whole file is
+//! reserved, so that unfinished uploads cannot fill a small store and then wait for each other.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Mutex;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, anyhow};
+use rustix::fs::{FallocateFlags, StatVfs, fallocate, fstatvfs, statvfs};
+use rustix::io::Errno;
+use tempfile::NamedTempFile;
+use tokio::task::block_in_place;
+use trenza_wire::backoff::Backoff;
+
+use super::root::StoreRoot;
+use super::{cleanup, create_staged_file};
+use crate::Cause;
+use crate::store::{Upload, WORK_PREFIX};
+
+/// A reservation leaves this many bytes to small files and directories, but no more than its own size
+/// or one part in [`MARGIN_DIVISOR`] of the file system.
+const MAX_MARGIN: u64 = 4 << 20;
+const MARGIN_DIVISOR: u64 = 16;
+/// A new upload needs this many free inodes: four for its file and directories, and the rest so that
+/// the uploads in progress can publish theirs.
+const MIN_FREE_INODE_COUNT: u64 = 8;
+const MIN_MARGIN: u64 = 512 << 10;
+/// A full store counts as failed once no upload has used it for this long.
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(60);
+/// An attempt ends after this wait for space, because its sender may have gone.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Each search for space to reclaim lists all unfinished uploads.
+const MIN_RECLAIM_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct SpaceManager {
+    /// Makes the check for free space and the reservation one step on this node.
+    reservation_lock: Mutex<()>,
+    /// When this node last saved a file, or found an active upload of any node.
+    activity_time: Mutex<Option<Instant>>,
+    reclaim_time: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl SpaceManager {
+    /// Creates `directory` too, but only if the file fits, so that waiting uploads take no inodes.
+    pub fn create_reserved_file(&self, directory: &Path, size: u64) -> io::Result<NamedTempFile> {
+        let _guard = self.reservation_lock.lock().unwrap();
+        let statistics = directory.ancestors().find_map(|path| statvfs(path).ok());
+        if statistics.is_some_and(|statistics| {
+            lacks_inodes(&statistics) || compute_shortfall(&statistics, size) > 0
+        }) {
+            return Err(Errno::NOSPC.into());
+        }
+        fs::create_dir_all(directory)?;
+        let file = create_staged_file(directory)?;
+        self.allocate_range(file.as_file(), 0, size).map(|()| file)
+    }
+
+    /// Allocates the first `size` bytes of `file`, without changing its length.
+    pub fn reserve_space(&self, file: &File, size: u64) -> io::Result<()> {
+        // XFS requires free space for the whole range, even where that is allocated.
+        let offset = get_allocated_bytes(&file.metadata()?);
+        if offset >= size {
+            self.record_activity();
+            return Ok(());
+        }
+        let _guard = self.reservation_lock.lock().unwrap();
+        if compute_shortfall(&fstatvfs(file)?, size - offset) > 0 {
+            return Err(Errno::NOSPC.into());
+        }
+        self.allocate_range(file, offset, size - offset)
+    }
+
+    /// The caller checks the free space: an fallocate that fails first takes all of it from the other uploads.
+    fn allocate_range(&self, file: &File, offset: u64, length: u64) -> io::Result<()> {
+        match fallocate(file, FallocateFlags::KEEP_SIZE, offset, length) {
+            Ok(()) | Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::PERM) => self.record_activity(),
+            Err(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    pub fn record_activity(&self) {
+        *self.activity_time.lock().unwrap() = Some(Instant::now());
+    }
+
+    /// Repeats `operation` while the store is full of uploads that will complete, or of recently
+    /// saved files that its consumer may remove.
+    pub async fn retry_while_full<T, F: Future<Output = Result<T>>>(
+        &self,
+        root: &StoreRoot,
+        upload: &Upload,
+        operation: impl Fn() -> F,
+    ) -> Result<T> {
+        let (start_time, mut backoff) = (Instant::now(), Backoff::new(MAX_RETRY_DELAY));
+        loop {
+            let error = match operation().await {
+                Err(error) if is_out_of_space(&error) => error,
+                result => return result,
+            };
+            if !self.reclaim_space(root, upload).await? {
+                return Err(error);
+            }
+            if start_time.elapsed() > ATTEMPT_TIMEOUT {
+                let size = upload.manifest.size;
+                let error = anyhow!("waiting for {size} bytes of space in upload_store: {error}");
+                return Err(error.context(Cause::NoSpace));
+            }
+            upload.heartbeat.record_progress();
+            backoff.sleep().await;
+        }
+    }
+
+    /// Takes space for `upload` from idle uploads, and returns whether waiting for more may help.
+    async fn reclaim_space(&self, root: &StoreRoot, upload: &Upload) -> Result<bool> {
+        let mut reclaim_time = self.reclaim_time.lock().await;
+        let (root, size) = (root.open()?, upload.manifest.size);
+        let statistics = statvfs(root.join(""))?;
+        if (1..size).contains(&statistics.f_blocks.saturating_mul(statistics.f_frsize)) {
+            return Ok(false);
+        }
+        if reclaim_time.is_none_or(|time| time.elapsed() > MIN_RECLAIM_INTERVAL) {
+            let own_directory = root.join(upload.build_work_prefix());
+            let get_shortfall = |allocated_bytes| {
+                let missing_bytes = size.saturating_sub(allocated_bytes);
+                statvfs(root.join("")).map_or(0, |statistics| {
+                    // The deletion of any upload frees inodes.
+                    let needs_inodes = allocated_bytes == 0 && lacks_inodes(&statistics);
+                    compute_shortfall(&statistics, missing_bytes).max(needs_inodes.into())
+                })
+            };
+            let (work_directory, now) = (root.join(WORK_PREFIX), SystemTime::now());
+            if block_in_place(|| {
+                cleanup::reclaim_space(&work_directory, &own_directory, now, get_shortfall)
+            }) {
+                self.record_activity();
+            }
+            let save_time = block_in_place(|| find_last_save_time(&root.join("")));
+            let mut activity_time = self.activity_time.lock().unwrap();
+            *activity_time = save_time.max(*activity_time);
+            *reclaim_time = Some(Instant::now());
+        }
+        let activity_time = *self.activity_time.lock().unwrap();
+        Ok(activity_time.is_some_and(|time| time.elapsed() < ACTIVITY_TIMEOUT))
+    }
+}
+
+/// The last change of any vehicle's directory. It shows a file that another node, or an earlier
+/// process, has saved.
+fn find_last_save_time(root: &Path) -> Option<Instant> {
+    let read_save_time = |entry: fs::DirEntry| {
+        let metadata = entry.metadata().ok().filter(Metadata::is_dir)?;
+        Instant::now().checked_sub(metadata.modified().ok()?.elapsed().ok()?)
+    };
+    (fs::read_dir(root).ok()?.flatten())
+        .filter(|entry| entry.file_name() != ".trenza" && entry.file_name() != "lost+found")
+        .filter_map(read_save_time)
+        .max()
+}
+
+/// A file system without a limit reports no inodes.
+fn lacks_inodes(statistics: &StatVfs) -> bool {
+    statistics.f_files != 0 && statistics.f_favail < MIN_FREE_INODE_COUNT
+}
+
+/// The bytes that must be freed before `missing_bytes` can be reserved.
+fn compute_shortfall(statistics: &StatVfs, missing_bytes: u64) -> u64 {
+    // A file system without a size limit reports no blocks.
+    if statistics.f_blocks == 0 {
+        return 0;
+    }
+    let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+    let margin = (total_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN, MAX_MARGIN);
+    (missing_bytes + missing_bytes.min(margin)).saturating_sub(available_bytes)
+}
+
+/// `st_blocks` counts units of 512 bytes (inode(7)).
+pub fn get_allocated_bytes(metadata: &Metadata) -> u64 {
+    metadata.blocks() * 512
+}
+
+pub fn is_out_of_space(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(
+        kind,
+        Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+    )
+}

@@ -1,0 +1,91 @@
+//! What a gateway and a connector say to each other (docs/connector.md).
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trenza::TransportConfig;
+use trenza_proto::CongestionAlgorithm;
+
+use crate::protocol::{InstanceId, Request};
+use crate::values::Name;
+
+/// Holds the longest certificate chain that TLS accepts, in hexadecimal.
+pub const MAX_MESSAGE_LENGTH: u32 = 256 << 10;
+/// The application error code with which a stopping connector closes its connections.
+pub const CLOSE_CODE_STOPPING: u64 = 1;
+
+/// How often a connector sends an empty datagram to each gateway that watches it.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The network between a gateway and a connector has no losses of coverage, so the timeout is short.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// What a gateway buffers for a stream whose vehicle is slow. It allows 1 Gbit/s at 2 ms RTT.
+pub const STREAM_WINDOW: u64 = 256 << 10;
+const MAX_STREAM_COUNT: u64 = 1 << 20;
+
+/// Adapts `transport` to connections that carry the streams of many vehicles.
+pub fn adapt_transport(transport: TransportConfig) -> TransportConfig {
+    TransportConfig {
+        congestion: CongestionAlgorithm::Provisioned,
+        idle_timeout: IDLE_TIMEOUT,
+        initial_stream_receive_window: STREAM_WINDOW,
+        max_stream_receive_window: STREAM_WINDOW,
+        // Paused streams must never use up the window that other vehicles need.
+        max_connection_receive_window: STREAM_WINDOW * MAX_STREAM_COUNT,
+        max_bidirectional_streams: MAX_STREAM_COUNT,
+        ..transport
+    }
+}
+
+/// The first message of a bidirectional stream, which the gateway opens.
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case", tag = "type")]
+pub enum GatewayRequest {
+    /// The connector answers with an [`Announcement`], and with another at each change.
+    Watch,
+    /// The stream is the connection's [`ControlStream`](crate::protocol::ControlStream).
+    Control,
+    /// The rest of the stream is that of a vehicle's stream.
+    Relay(RelayHeader),
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct RelayHeader {
+    /// The chain with which the vehicle has authenticated to the gateway.
+    pub certificates: Vec<Certificate>,
+    /// The public address of one of the vehicle's links.
+    pub address: SocketAddr,
+    pub id: VehicleStreamId,
+    pub request: Request,
+    /// Whether the gateway answers a [`ConfirmationRequest`] for this stream.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub confirms_vehicle: bool,
+}
+
+/// The only message of a bidirectional stream that the connector opens after its own pause. The
+/// gateway finishes that stream once the vehicle has answered, and resets it otherwise.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ConfirmationRequest {
+    /// The ID of the relayed stream, on the same connection.
+    pub stream: u64,
+}
+
+/// A certificate in DER format.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct Certificate(#[serde(with = "hex")] pub Vec<u8>);
+
+#[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
+pub struct Announcement {
+    pub instance: InstanceId,
+    /// The connector's services, without those that have refused a connection lately.
+    pub available_services: Vec<Name>,
+}
+
+/// A stream between a vehicle and a gateway.
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct VehicleStreamId {
+    /// Unique within the gateway's process.
+    pub connection: u64,
+    pub stream: u64,
+}

@@ -1,0 +1,232 @@
+//! What the agent and the gateway say on a stream before its payload (docs/forwarding.md).
+
+mod control;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use trenza::resumable::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, StreamError};
+use trenza::{ReadError, ReadExactError, RecvStream, SendStream, WriteError};
+
+pub use self::control::ControlStream;
+use crate::upload::Manifest;
+use crate::values::{ClassName, Name};
+
+/// Longest message that is accepted from a peer, in bytes.
+pub const MAX_MESSAGE_LENGTH: u32 = 4096;
+
+/// The QUIC application error code of a stream whose oldest UDP datagram has expired.
+pub const EXPIRY_CODE: u64 = 5;
+
+/// The reason with which an agent that shuts down closes its connections.
+pub const AGENT_STOP_REASON: &str = "the agent is stopping";
+
+/// Whether `error` is the close of an agent that stops.
+pub fn is_agent_stop(error: &trenza::ConnectionError) -> bool {
+    matches!(error, trenza::ConnectionError::PeerApplication { reason, .. } if reason == AGENT_STOP_REASON)
+}
+
+/// How long a new stream waits for the peer to allow it.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The first message of a bidirectional stream, which the agent opens.
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case", tag = "type")]
+pub enum Request {
+    /// The stream carries one TCP connection.
+    Tcp { service: Name, class: ClassName },
+    /// The stream carries the datagrams of one UDP source.
+    Udp(UdpRequest),
+    /// The stream asks a connector of the service for a session of resumable streams.
+    Session { service: Name, class: ClassName },
+    /// The stream is an attachment of a resumable stream whose session `instance` has issued.
+    Attach {
+        service: Name,
+        class: ClassName,
+        instance: InstanceId,
+    },
+    /// The stream is the connection's [`ControlStream`], and replaces any earlier one.
+    Control { class: ClassName },
+    /// The stream carries one file.
+    Upload(Manifest),
+    /// The next message is a [`VehicleReport`](crate::status::VehicleReport).
+    Report,
+    /// The feed was timely at this [`uptime_ms`](crate::status::VehicleReport::uptime_ms) of the
+    /// agent `instance`. Only a gateway that has answered a report with a byte gets it.
+    Heartbeat { instance: u32, uptime_ms: u64 },
+    /// The agent has finished with the connection. The gateway closes it once it has also passed
+    /// on everything that it received, which an earlier close by the agent would discard.
+    Retire,
+}
+
+impl Request {
+    /// The service that the request is for, and the class of its forward.
+    pub fn get_target(&self) -> Option<(&Name, ClassName)> {
+        match self {
+            Self::Tcp { service, class }
+            | Self::Udp(UdpRequest { service, class, .. })
+            | Self::Session { service, class }
+            | Self::Attach { service, class, .. } => Some((service, *class)),
+            _ => None,
+        }
+    }
+
+    pub fn is_resumable(&self) -> bool {
+        matches!(self, Self::Session { .. } | Self::Attach { .. })
+    }
+}
+
+/// The parameters of [`Request::Udp`].
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct UdpRequest {
+    pub service: Name,
+    pub class: ClassName,
+    /// Streams of one connection with the same ID use the same source port at the gateway.
+    pub flow_id: u64,
+    pub deadline_ms: u32,
+    /// The most that stalls add to `deadline_ms`.
+    #[serde(default)]
+    pub max_extension_ms: u32,
+    /// Without it, the stream carries both directions, and repeats no datagram of an earlier one.
+    pub resume: Option<ResumePoint>,
+}
+
+impl UdpRequest {
+    pub fn carries_uplink(&self) -> bool {
+        self.resume.is_none_or(|point| point.first_index.is_some())
+    }
+
+    pub fn carries_replies(&self) -> bool {
+        self.resume
+            .is_none_or(|point| point.reply_count.or(point.previous_stream).is_some())
+    }
+}
+
+/// Where each direction of a UDP flow continues on a new stream. A direction without a value stays
+/// on its own stream.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Serialize)]
+pub struct ResumePoint {
+    /// The index of the agent's first datagram on the stream.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_index: Option<u64>,
+    /// Replies that the agent has delivered in the whole flow.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reply_count: Option<u64>,
+    /// Replies move here when the stream with this ID expires, which then costs no round trip. They
+    /// follow the index of the first, a 64-bit big-endian integer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub previous_stream: Option<u64>,
+}
+
+/// Why a gateway or connector refuses a stream. The discriminant is the QUIC application error code.
+#[derive(Clone, Copy, Debug, strum::FromRepr, thiserror::Error)]
+#[repr(u64)]
+pub enum Refusal {
+    #[error("the gateway does not understand the request")]
+    InvalidRequest = 1,
+    #[error("the gateway or connector has no service with this name and protocol")]
+    UnknownService = 2,
+    #[error("the gateway or connector cannot connect to the service")]
+    ServiceUnreachable = 3,
+    #[error("the vehicle has reached its limit of sockets on the gateway or connector")]
+    SocketLimit = 4,
+    #[error("the gateway has no connector for the service")]
+    NoConnector = 6,
+    #[error("the connector does not accept the vehicle's certificate")]
+    Unauthorized = 7,
+    #[error("the connector that had the stream has ended")]
+    ConnectorGone = CODE_PEER_GONE,
+    #[error("the gateway cannot reach the connector")]
+    ConnectorUnreachable = CODE_PEER_UNREACHABLE,
+}
+
+impl Refusal {
+    /// Replaces a stream error that carries a refusal's code with that refusal.
+    pub fn decode(error: anyhow::Error) -> anyhow::Error {
+        Self::find(&error).map_or(error, anyhow::Error::new)
+    }
+
+    /// The refusal whose code a stream error carries.
+    pub fn find(error: &anyhow::Error) -> Option<Self> {
+        find_error_code(error).and_then(Self::from_repr)
+    }
+}
+
+/// The code with which the peer has aborted a stream, if that is the cause of `error`.
+pub fn find_error_code(error: &anyhow::Error) -> Option<u64> {
+    if let Some(StreamError::Reset(code)) = error.downcast_ref() {
+        return Some(*code);
+    }
+    match (
+        error.downcast_ref(),
+        error.downcast_ref(),
+        error.downcast_ref(),
+    ) {
+        (Some(ReadError::Reset(code)), _, _)
+        | (_, Some(ReadExactError::Read(ReadError::Reset(code))), _)
+        | (_, _, Some(WriteError::Stopped(code))) => Some(*code),
+        _ => None,
+    }
+}
+
+/// Both halves of a bidirectional stream. Dropping it aborts the unfinished halves.
+pub struct Stream {
+    pub send: SendStream,
+    pub receive: RecvStream,
+}
+
+impl Stream {
+    /// Opens a stream and writes `request`. The payload follows without waiting for an answer.
+    pub async fn open(connection: &trenza::Connection, request: &impl Serialize) -> Result<Self> {
+        let (mut send, receive) = tokio::time::timeout(OPEN_TIMEOUT, connection.open_bi())
+            .await
+            .context("the connection has reached its limit of open streams")??;
+        write_message(&mut send, request).await?;
+        Ok(Self { send, receive })
+    }
+
+    /// Aborts both halves with the code of `refusal`.
+    pub fn refuse(&mut self, refusal: Refusal) {
+        self.abort(refusal as u64);
+    }
+
+    pub fn abort(&mut self, code: u64) {
+        self.send.reset(code);
+        self.receive.stop(code);
+    }
+}
+
+/// Encodes `message` as JSON after its length, a 32-bit big-endian integer.
+pub fn encode_message(message: &impl Serialize) -> Result<Vec<u8>> {
+    let json = serde_json::to_vec(message)?;
+    Ok([&u32::try_from(json.len())?.to_be_bytes(), &json[..]].concat())
+}
+
+pub async fn write_message(
+    writer: &mut (impl AsyncWrite + Unpin),
+    message: &impl Serialize,
+) -> Result<()> {
+    Ok(writer.write_all(&encode_message(message)?).await?)
+}
+
+/// Reads a message of at most `max_length` bytes, and nothing after it.
+pub async fn read_message<T: DeserializeOwned>(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_length: u32,
+) -> Result<T> {
+    let length = reader.read_u32().await?;
+    ensure!(
+        length <= max_length,
+        "message length {length} exceeds the limit of {max_length} bytes"
+    );
+    let mut json = vec![0; length as usize];
+    reader.read_exact(&mut json).await?;
+    serde_json::from_slice(&json).context("invalid message")
+}
+
+/// A random value that identifies one connector process, whatever address it is reached at.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+pub struct InstanceId(#[serde(with = "hex")] pub [u8; 8]);

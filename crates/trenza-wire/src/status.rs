@@ -1,0 +1,373 @@
+//! What a running process reports. `trenza status --json` prints these types, and the
+//! text report, the metrics and the fleet page are all derived from them.
+
+mod connector;
+mod credentials;
+mod fleet;
+mod report;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trenza::{EndpointStats, LinkHealth, LinkStats};
+
+pub use self::connector::*;
+pub use self::credentials::*;
+pub use self::fleet::*;
+pub use self::report::*;
+use crate::control::ServiceState;
+use crate::values::{ClassName, Name, Protocol};
+
+#[derive(Debug, Deserialize, Serialize)]
+#[serde(rename_all = "lowercase", tag = "role")]
+pub enum Status {
+    Agent(AgentStatus),
+    Gateway(GatewayStatus),
+    Connector(ConnectorStatus),
+}
+
+impl Status {
+    pub fn credentials(&self) -> &CredentialStatus {
+        match self {
+            Self::Agent(agent) => &agent.credentials,
+            Self::Gateway(gateway) => &gateway.credentials,
+            Self::Connector(connector) => &connector.credentials,
+        }
+    }
+
+    /// Whether a gateway accepts connections, or every connection of an agent has a working link and
+    /// its `realtime` data is within the bound.
+    pub fn is_ready(&self) -> bool {
+        match self {
+            Self::Gateway(gateway) => !gateway.draining,
+            Self::Connector(connector) => connector.gateway_count > 0,
+            Self::Agent(agent) => {
+                !agent.realtime.late
+                    && agent
+                        .list_connections()
+                        .all(|connection| connection.state == ConnectionState::Connected)
+            }
+        }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct AgentStatus {
+    pub metrics_listen: Option<SocketAddr>,
+    pub links: Vec<AgentLinkStatus>,
+    #[serde(default)]
+    pub usage: MonthlyUsage,
+    pub forwards: Vec<ForwardStatus>,
+    pub upload_connection: Option<ConnectionStatus>,
+    pub uploads: UploadStatus,
+    pub spool: Option<SpoolStatus>,
+    #[serde(default)]
+    pub realtime: RealtimeStatus,
+    #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
+    pub credentials: CredentialStatus,
+    pub transport: TransportStatus,
+}
+
+impl AgentStatus {
+    pub fn list_connections(&self) -> impl Iterator<Item = &ConnectionStatus> {
+        let forwards = self.forwards.iter().map(|forward| &forward.connection);
+        forwards.chain(&self.upload_connection)
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct GatewayStatus {
+    pub node_id: u16,
+    pub listen: SocketAddr,
+    pub metrics_listen: Option<SocketAddr>,
+    pub draining: bool,
+    /// The Unix time of this status.
+    #[serde(default)]
+    pub time_ms: i64,
+    /// This node and the others that it knows of.
+    #[serde(default)]
+    pub nodes: Vec<NodeStatus>,
+    /// The vehicles of all `nodes`, worst first.
+    pub vehicles: Arc<[VehicleStatus]>,
+    /// Times that a vehicle of this node fell silent since the node started.
+    pub stall_count: u64,
+    #[serde(default)]
+    pub realtime: RealtimeStatus,
+    pub services: Vec<ServiceStatus>,
+    #[serde(default)]
+    pub connectors: Vec<RemoteConnectorStatus>,
+    pub uploads: UploadStatus,
+    #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
+    pub credentials: CredentialStatus,
+    pub transport: TransportStatus,
+}
+
+/// On an agent, the age of its feed. On a gateway, that of the oldest `realtime` byte that it has
+/// written and its vehicle has not acknowledged.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct RealtimeStatus {
+    /// 0 without such a byte.
+    pub age_ms: f64,
+    /// Whether the age is past 1 s plus three RTTs of the best working link, or there is an `error`.
+    pub late: bool,
+    pub uses_backup: bool,
+    /// On an agent with a `realtime` forward, what is measured at the service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub service_state: Option<ServiceState>,
+    /// Why the feed does not reach a working service, whatever its age.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+}
+
+impl From<Option<trenza::RealtimeStatus>> for RealtimeStatus {
+    fn from(status: Option<trenza::RealtimeStatus>) -> Self {
+        let status = status.unwrap_or_default();
+        Self {
+            age_ms: status.age.as_micros() as f64 / 1000.0,
+            late: status.is_late(),
+            uses_backup: status.uses_backup,
+            ..Self::default()
+        }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct AgentLinkStatus {
+    pub name: Name,
+    pub local_addresses: Vec<SocketAddr>,
+    /// Why the link is down.
+    pub error: Option<String>,
+    #[serde(flatten)]
+    pub link: LinkStatus,
+}
+
+impl AgentLinkStatus {
+    /// Why the link is down or unusable.
+    pub fn get_error(&self) -> Option<&str> {
+        let size_error = "drops UDP payloads of 1,200 bytes: too small an MTU, or a full queue";
+        (self.error.as_deref()).or(self.link.undersized.then_some(size_error))
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct LinkStatus {
+    pub state: LinkState,
+    pub backup: bool,
+    /// Whether the link passes only packets below the 1,200 bytes that QUIC requires.
+    #[serde(default)]
+    pub undersized: bool,
+    pub remote: Option<SocketAddr>,
+    pub rtt_ms: f64,
+    pub loss_rate: f32,
+    /// The estimate for the direction in which the reporting process sends.
+    pub capacity_bits_per_s: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub failure_count: u64,
+}
+
+impl From<&LinkStats> for LinkStatus {
+    fn from(stats: &LinkStats) -> Self {
+        Self {
+            state: stats.health.into(),
+            backup: stats.backup,
+            undersized: stats.undersized,
+            remote: Some(stats.route.remote),
+            rtt_ms: stats.rtt.as_micros() as f64 / 1000.0,
+            loss_rate: stats.loss_rate,
+            capacity_bits_per_s: stats.rate_estimate.saturating_mul(8),
+            sent_bytes: stats.sent_bytes,
+            received_bytes: stats.received_bytes,
+            failure_count: stats.failure_count,
+        }
+    }
+}
+
+/// Worst first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Deserialize,
+    Eq,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum LinkState {
+    /// The interface or its address is absent.
+    Down,
+    /// Nothing has been sent on it.
+    #[default]
+    Idle,
+    Failed,
+    /// Nothing has answered on it yet.
+    Unproven,
+    /// An answer is overdue.
+    Suspect,
+    Healthy,
+}
+
+impl From<LinkHealth> for LinkState {
+    fn from(health: LinkHealth) -> Self {
+        match health {
+            LinkHealth::Unproven => Self::Unproven,
+            LinkHealth::Healthy => Self::Healthy,
+            LinkHealth::Suspect => Self::Suspect,
+            LinkHealth::Failed => Self::Failed,
+        }
+    }
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ForwardStatus {
+    pub service: Name,
+    pub protocol: Protocol,
+    pub listen: SocketAddr,
+    pub class: ClassName,
+    #[serde(default)]
+    pub session: SessionState,
+    #[serde(default)]
+    pub service_state: ServiceState,
+    #[serde(default)]
+    pub resumable: ResumableStatus,
+    #[serde(flatten)]
+    pub connection: ConnectionStatus,
+    #[serde(flatten)]
+    pub traffic: Traffic,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ConnectionStatus {
+    pub state: ConnectionState,
+    pub gateway: Option<String>,
+    /// Why the latest connection or handshake failed, even if another has succeeded since.
+    pub last_error: Option<String>,
+}
+
+#[derive(
+    Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize, strum::Display, strum::VariantArray,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum ConnectionState {
+    Connecting,
+    Connected,
+    /// Established, but no link works.
+    Stalled,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ServiceStatus {
+    pub name: Name,
+    /// `None` for a service behind connectors, which `address` then lists.
+    pub protocol: Option<Protocol>,
+    pub address: String,
+    /// `None` for a service behind connectors, each of which has its own.
+    #[serde(flatten)]
+    pub condition: Option<ServiceCondition>,
+    #[serde(flatten)]
+    pub traffic: Traffic,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub udp: Option<UdpStatus>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct UdpStatus {
+    /// The ports of all source addresses. It is 0 before the first flow.
+    pub source_port_count: usize,
+    pub owned_source_port_count: usize,
+    /// Reaches 1 when some vehicle gets no further port.
+    pub source_port_utilization: f64,
+    /// Attempts to open a flow that got no source port.
+    pub refused_flow_count: u64,
+    pub warnings: Vec<String>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ServiceCondition {
+    pub service_state: ServiceState,
+    /// Why the `health_check` fails.
+    pub health_error: Option<String>,
+}
+
+/// Counts of TCP connections or UDP streams, and of payload sent into and received from the tunnel.
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct Traffic {
+    pub active_count: u64,
+    pub opened_count: u64,
+    pub failed_count: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub dropped_datagram_count: u64,
+    /// Failed TCP connections whose program had closed, and whose bytes may not have been delivered.
+    #[serde(default)]
+    pub dropped_message_count: u64,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct UploadStatus {
+    pub active_count: u64,
+    pub saved_count: u64,
+    pub saved_bytes: u64,
+    pub failed_attempt_count: u64,
+    /// On a gateway, why its store refuses uploads.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store_error: Option<String>,
+    /// Whether a gateway with a directory store has heard none of its peers, and so may have missed a move.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub store_unverified: bool,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct SpoolStatus {
+    pub pending_count: usize,
+    pub pending_bytes: u64,
+    /// Pending files whose latest upload failed.
+    pub failed_count: usize,
+    /// Saved files that are not deleted yet, and their disk space.
+    pub retained_count: u64,
+    pub retained_bytes: u64,
+    /// Why the spool uploads nothing.
+    pub error: Option<String>,
+}
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct TransportStatus {
+    pub connection_count: usize,
+    pub handshake_count: u64,
+    pub refusal_count: u64,
+    #[serde(default)]
+    pub overload_packet_count: u64,
+    /// Internal errors that closed one connection.
+    #[serde(default)]
+    pub internal_error_count: u64,
+    pub migration_count: u64,
+    pub dropped_packet_count: u64,
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+impl From<EndpointStats> for TransportStatus {
+    fn from(stats: EndpointStats) -> Self {
+        Self {
+            connection_count: stats.connection_count,
+            handshake_count: stats.handshakes,
+            refusal_count: stats.refusals,
+            overload_packet_count: stats.overload_packets,
+            internal_error_count: stats.internal_errors,
+            migration_count: stats.migrations,
+            dropped_packet_count: stats.dropped_packets,
+            sent_bytes: stats.sent_bytes,
+            received_bytes: stats.received_bytes,
+        }
+    }
+}

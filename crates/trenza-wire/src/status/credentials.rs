@@ -1,0 +1,65 @@
+//! What every process reports about its certificate and those of its peers.
+
+use serde::{Deserialize, Serialize};
+
+/// Bounds the list of expiring peers, since a fleet's certificates may all expire together.
+const MAX_LISTED_COUNT: usize = 32;
+
+#[derive(Debug, Default, Deserialize, Serialize)]
+pub struct CredentialStatus {
+    /// Negative once the process's own certificate has expired.
+    pub expires_in_s: i64,
+    pub expires_soon: bool,
+    /// Whether the system clock is implausible, and certificates are verified against the last known time.
+    pub ignores_system_clock: bool,
+    pub expiring_peer_count: usize,
+    /// The first of those peers, earliest expiry first.
+    pub expiring_peers: Vec<ExpiringPeer>,
+    /// Handshakes in which a client's certificate was refused.
+    pub refusal_count: u64,
+    /// The latest of those clients, newest first.
+    pub refused_peers: Vec<RefusedPeer>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct ExpiringPeer {
+    pub name: String,
+    pub expires_in_s: i64,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct RefusedPeer {
+    /// As the refused certificate has it, and therefore unauthenticated.
+    pub name: String,
+    pub error: String,
+}
+
+impl From<trenza::CredentialStatus> for CredentialStatus {
+    fn from(status: trenza::CredentialStatus) -> Self {
+        let subtract_time =
+            |expiry_s: u64| expiry_s.cast_signed() - status.time.as_secs().cast_signed();
+        let expiring_peers = status.expiring_peers.iter().map(|peer| ExpiringPeer {
+            name: peer.name().to_owned(),
+            expires_in_s: subtract_time(peer.not_after.as_secs()),
+        });
+        let refused_peers = status.refused_peers.into_iter();
+        Self {
+            expires_in_s: subtract_time(status.not_after.as_secs()),
+            expires_soon: status.expires_soon,
+            ignores_system_clock: status.ignores_system_clock,
+            expiring_peer_count: expiring_peers.len(),
+            expiring_peers: expiring_peers.take(MAX_LISTED_COUNT).collect(),
+            refusal_count: status.refusal_count,
+            refused_peers: refused_peers
+                .map(|(name, error)| RefusedPeer { name, error })
+                .collect(),
+        }
+    }
+}
+
+impl CredentialStatus {
+    /// Whether this is the default, which stands for a report without `credentials`.
+    pub fn is_absent(&self) -> bool {
+        self.expires_in_s == 0 && !self.expires_soon
+    }
+}
