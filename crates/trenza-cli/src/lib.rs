@@ -18,3 +18,4 @@ mod status;
 mod store_command;
 
 pub use command::run_command_line;
+pub use trenza_testbed as testbed;

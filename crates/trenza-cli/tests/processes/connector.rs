@@ -15,7 +15,7 @@ mod selection;
 use std::net::SocketAddr;
 
 use toml::{Table, toml};
-use trenza_testbed::Testbed;
+use trenza_cli::testbed::Testbed;
 
 use crate::operations::create_clean_testbed;
 

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::{Table, toml};
-use trenza_testbed::Service;
+use trenza_cli::testbed::Service;
 
 use super::gateway_faults::{WARM_UP_DURATION, create_cluster};
 use super::{add_forward, create_connector_testbed};
-use crate::operations::{assert_read_reset, retry_interrupted, wait_for_status, wait_until};
+use crate::operations::assert_read_reset;
+use crate::operations::{retry_interrupted, wait_for_status, wait_until};
 use crate::udp_forwarding::bind_socket;
 
 #[test]

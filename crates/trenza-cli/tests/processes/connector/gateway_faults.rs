@@ -2,15 +2,16 @@
 
 use std::collections::HashSet;
 use std::net::UdpSocket;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use toml::Table;
+use trenza_cli::testbed::{
+    Feed, FeedEnd, FeedRate, LinkSpec, Service, Testbed, TestbedConfig, Upload,
+};
 use trenza_emulator::{Direction, LinkConfig};
-use trenza_testbed::{Feed, FeedEnd, FeedRate, LinkSpec, Service, Testbed, TestbedConfig, Upload};
 
 use super::{add_forward, start_connector_testbed};
 use crate::operations::*;

@@ -4,13 +4,12 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
 use toml::Table;
-use trenza_testbed::Process;
+use trenza_cli::testbed::Process;
 
 use super::gateway_faults::{kill_current_gateway, restart_gateways};
 use super::{add_forward, create_connector_testbed};

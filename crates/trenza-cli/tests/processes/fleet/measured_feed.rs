@@ -2,16 +2,15 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle, sleep};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use toml::toml;
+use trenza_cli::testbed::{LinkSpec, Service, Testbed, TestbedConfig, wait_for};
 use trenza_emulator::{Direction, LinkConfig};
-use trenza_testbed::{LinkSpec, Service, Testbed, TestbedConfig, wait_for};
 
 use crate::operations::*;
 use crate::support::PROGRAM;
