@@ -1,18 +1,20 @@
 //! A small certificate authority: P-256 certificates for each role, and revocation.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
-    PublicKeyData, RevokedCertParams, SerialNumber,
+    PublicKeyData, RevokedCertParams, SanType, SerialNumber,
 };
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
 use thiserror::Error;
 use time::OffsetDateTime;
+use x509_parser::asn1_rs::Oid;
 use x509_parser::prelude::{CertificateRevocationList, FromDer};
 
 use crate::crypto::derive_key;
@@ -26,7 +28,7 @@ const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(20 * 365);
 const SEEDED_VALIDITY: Duration = DAY.saturating_mul(200 * 365);
 /// Certificates are backdated, so that a peer whose clock is behind accepts them.
-const CLOCK_TOLERANCE: Duration = DAY;
+pub const CLOCK_TOLERANCE: Duration = DAY;
 /// The longest common name (RFC 5280 appendix A.1).
 const MAX_NAME_LENGTH: usize = 64;
 
@@ -179,8 +181,19 @@ impl Authority {
         not_before: SystemTime,
         not_after: SystemTime,
     ) -> Result<Issued, PkiError> {
+        self.issue_with_uris(role, name, not_before..not_after, &[])
+    }
+
+    /// A new key and a certificate that also has `uris` as subject alternative names.
+    pub fn issue_with_uris(
+        &self,
+        role: Role,
+        name: &str,
+        validity: Range<SystemTime>,
+        uris: &[String],
+    ) -> Result<Issued, PkiError> {
         check_name(role, name)?;
-        let mut parameters = build_parameters(name, not_before, not_after)?;
+        let mut parameters = build_parameters(name, validity.start, validity.end)?;
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages = vec![match role {
@@ -191,6 +204,10 @@ impl Authority {
         if role == Role::Gateway {
             parameters.subject_alt_names =
                 CertificateParams::new([name.to_owned()])?.subject_alt_names;
+        }
+        for uri in uris {
+            let uri = uri.as_str().try_into()?;
+            parameters.subject_alt_names.push(SanType::URI(uri));
         }
         let key = generate_key(self.seed, name)?;
         Ok(Issued {
@@ -300,8 +317,26 @@ impl Authority {
     }
 }
 
-/// Names become file and object names, so they are limited to characters that are safe there.
-fn check_name(role: Role, name: &str) -> Result<(), PkiError> {
+/// The role that the extended key usage of `certificate` permits, if it permits exactly one.
+pub fn find_role(certificate: &CertificateDer<'_>) -> Option<Role> {
+    let parsed = parse_certificate(certificate)?;
+    let usage = parsed.extended_key_usage().ok()??.value;
+    let connector_usage = Oid::from(&CONNECTOR_USAGE_ARCS).ok()?;
+    match (
+        usage.server_auth,
+        usage.client_auth,
+        usage.other.contains(&connector_usage),
+    ) {
+        (true, false, false) => Some(Role::Gateway),
+        (false, true, false) => Some(Role::Vehicle),
+        (false, false, true) => Some(Role::Connector),
+        _ => None,
+    }
+}
+
+/// Fails unless `role` may have `name`. Names become file and object names, so they are limited to characters
+/// that are safe there.
+pub fn check_name(role: Role, name: &str) -> Result<(), PkiError> {
     let (is_valid, expected) = match role {
         Role::Gateway => (
             ServerName::try_from(name).is_ok(),
