@@ -37,6 +37,21 @@ impl Backlog {
         }
     }
 
+    /// The end offset and the age of each datagram.
+    pub fn list_ages(&self, now: Instant) -> Vec<(u64, Duration)> {
+        let now = now + self.suspend_duration;
+        Vec::from_iter((self.datagrams.iter()).map(|&(end, arrival)| (end, now - arrival)))
+    }
+
+    /// Fills an empty backlog. The whole wait of its oldest datagram counts as a stall.
+    pub fn restore(&mut self, now: Instant, ages: &[(u64, Duration)]) {
+        ages.iter()
+            .for_each(|&(end, age)| self.push(now - age, end));
+        if let Some(arrival) = self.get_oldest_arrival() {
+            self.deadline.record_progress(arrival, arrival, None);
+        }
+    }
+
     pub fn push(&mut self, now: Instant, end_offset: u64) {
         self.datagrams
             .push_back((end_offset, now + self.suspend_duration));

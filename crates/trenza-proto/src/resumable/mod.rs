@@ -17,6 +17,7 @@ mod receive_buffer;
 mod routing;
 mod send_buffer;
 mod sessions;
+mod snapshot;
 mod stream;
 mod suspicion_limit;
 mod types;
@@ -27,6 +28,7 @@ pub use deadline::Deadline;
 pub use frame::{Attach, Decoder, Frame, MAX_LABEL_LENGTH, MalformedFrame};
 pub use pipes::{HopStatus, PipeError, Pipes, RouteId, Routes};
 pub use sessions::{Admission, SessionLimits, SessionTable};
+pub use snapshot::{InvalidSnapshot, SessionSnapshot, StreamSnapshot};
 pub use stream::{MAX_ACCEPT_DELAY, Stream};
 pub use types::{
     CODE_PEER_GONE, CODE_PEER_UNREACHABLE, CODE_PROTOCOL_VIOLATION, DETACHED_TIMEOUT, Expiry,

@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::StreamError::{self, ProtocolViolation};
+use super::snapshot::DirectionSnapshot;
 use super::{Budget, MAX_DATAGRAM_LENGTH, StreamKind};
 use crate::Instant;
 
@@ -66,6 +67,32 @@ impl ReceiveBuffer {
             is_sender_blocked: false,
             decay_start: (now, 0),
         }
+    }
+
+    pub fn take_snapshot(&self) -> DirectionSnapshot {
+        DirectionSnapshot {
+            bytes: slice_queue(&self.bytes, 0..self.bytes.len())
+                .concat()
+                .into(),
+            end_offset: self.received_offset,
+            has_fin: self.has_fin,
+            limit: self.granted_limit,
+        }
+    }
+
+    /// Fills an empty buffer, and grows its window to the credit that the peer already has.
+    pub fn restore(&mut self, snapshot: &DirectionSnapshot) -> Result<(), StreamError> {
+        let start = snapshot.start_offset();
+        // An OFFSET frame can take a stream of datagrams past the limit.
+        (self.received_offset, self.granted_limit) = (start, u64::MAX);
+        self.insert(start, &snapshot.bytes)?;
+        if snapshot.has_fin {
+            self.insert_fin(snapshot.end_offset)?;
+        }
+        (self.granted_limit, self.decay_start.1) = (snapshot.limit, start);
+        let window = (snapshot.limit.saturating_sub(start)).clamp(INITIAL_WINDOW, MAX_WINDOW);
+        self.window += self.budget.reserve_window(window - INITIAL_WINDOW);
+        Ok(())
     }
 
     pub fn received_offset(&self) -> u64 {

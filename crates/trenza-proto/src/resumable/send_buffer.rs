@@ -39,6 +39,11 @@ impl SendBuffer {
         }
     }
 
+    /// Makes an empty buffer continue at `offset`, which expired datagrams put past the confirmed position.
+    pub fn restore(&mut self, offset: u64, confirmed_position: u64) {
+        (self.end, self.confirmed_position) = (offset, confirmed_position);
+    }
+
     /// The bytes before this offset are confirmed or expired.
     pub fn start(&self) -> u64 {
         self.end - self.bytes.len() as u64

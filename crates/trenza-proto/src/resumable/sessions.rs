@@ -1,5 +1,7 @@
 //! The sessions that an accepting process has issued, and the stream numbers that each has used.
 
+mod snapshot;
+
 use std::array::from_fn;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -92,15 +94,8 @@ impl<T> SessionTable<T> {
         previous: Option<SessionId>,
         random_id: SessionId,
     ) -> Result<SessionId, Rejection> {
-        let owner = self.owners.entry(owner.to_owned()).or_insert_with(|| {
-            let budget = Budget::new(self.limits.budget, Arc::clone(&self.counters));
-            Owner {
-                sessions: BTreeMap::new(),
-                stream_count: 0,
-                budgets: from_fn(|_| from_fn(|_| Arc::new(budget.create_sibling()))),
-            }
-        });
-        let sessions = &mut owner.sessions;
+        let max_sessions = self.limits.max_sessions;
+        let sessions = &mut self.find_or_add_owner(owner).sessions;
         if let Some(id) = previous
             && let Some(session) = sessions
                 .get_mut(&id)
@@ -114,7 +109,7 @@ impl<T> SessionTable<T> {
                 || !session.streams.is_empty()
                 || now - session.last_use < STALE_SESSION_AGE
         });
-        if sessions.len() >= self.limits.max_sessions {
+        if sessions.len() >= max_sessions {
             let unused = sessions
                 .iter()
                 .filter(|(_, session)| session.streams.is_empty());
@@ -174,9 +169,7 @@ impl<T> SessionTable<T> {
             return Err(Rejection::LimitReached);
         }
         owner.stream_count += 1;
-        let has_datagrams = matches!(attach.kind, StreamKind::Datagrams(_));
-        let budget = &owner.budgets[class as usize][usize::from(has_datagrams)];
-        let stream = create_stream(Arc::clone(budget));
+        let stream = create_stream(select_budget(&owner.budgets, class, attach.kind));
         Ok(Admission::New(
             session.streams.entry(id.number).or_insert(stream),
         ))
@@ -214,4 +207,20 @@ impl<T> SessionTable<T> {
                 .map(|stream| (session.process, stream))
         })
     }
+
+    fn find_or_add_owner(&mut self, owner: &str) -> &mut Owner<T> {
+        self.owners.entry(owner.to_owned()).or_insert_with(|| {
+            let budget = Budget::new(self.limits.budget, Arc::clone(&self.counters));
+            Owner {
+                sessions: BTreeMap::new(),
+                stream_count: 0,
+                budgets: from_fn(|_| from_fn(|_| Arc::new(budget.create_sibling()))),
+            }
+        })
+    }
+}
+
+fn select_budget(budgets: &[[Arc<Budget>; 2]], class: Class, kind: StreamKind) -> Arc<Budget> {
+    let has_datagrams = matches!(kind, StreamKind::Datagrams(_));
+    Arc::clone(&budgets[class as usize][usize::from(has_datagrams)])
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 /// A stream fails after this long without an attachment. It covers an outage of 5 minutes, and the
@@ -24,11 +25,11 @@ pub const CODE_PROTOCOL_VIOLATION: u64 = 0x7201;
 pub const CODE_PEER_UNREACHABLE: u64 = 0x7202;
 
 /// A random value that one accepting process has issued to one owner.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct SessionId(pub [u8; 16]);
 
 /// The identity of a resumable stream.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Deserialize, Serialize)]
 pub struct ResumableId {
     /// The session in which the client opened the stream.
     pub session: SessionId,
@@ -44,7 +45,7 @@ impl fmt::Display for ResumableId {
 }
 
 /// What a stream carries, in both directions.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub enum StreamKind {
     /// Bytes, in order and exactly once.
     Bytes,
@@ -56,7 +57,7 @@ pub enum StreamKind {
 }
 
 /// When a datagram that the peer has not confirmed is dropped. Both are sent in whole milliseconds.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Deserialize, Serialize)]
 pub struct Expiry {
     /// The age at which it expires if no stall has delayed it.
     pub deadline: Duration,
@@ -65,7 +66,7 @@ pub struct Expiry {
 }
 
 /// When both ends of a stream use its attachment through the standby gateway.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Deserialize, Serialize)]
 pub enum Hedging {
     /// Never: the stream has one attachment, which moves when its gateway is suspected, fails or drains.
     Off,

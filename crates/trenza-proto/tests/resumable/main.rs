@@ -12,5 +12,6 @@ mod network;
 mod resets;
 mod schedules;
 mod sessions;
+mod snapshots;
 mod testbed;
 mod timeouts;

@@ -50,7 +50,8 @@ fn draw_fault(random: &mut SmallRng, kind: StreamKind) -> Fault {
     }
 }
 
-fn check_schedule(seed: u64) {
+/// `add_faults` may schedule further faults, which must not fail the stream.
+pub fn check_schedule(seed: u64, add_faults: impl FnOnce(&mut Testbed, StreamKind)) {
     let mut network = Network::new(seed);
     let random = &mut network.random;
     let expiry = Expiry {
@@ -85,6 +86,7 @@ fn check_schedule(seed: u64) {
     faults
         .iter()
         .for_each(|(delay, fault)| testbed.schedule_fault(*delay, *fault));
+    add_faults(&mut testbed, kind);
     testbed.run_for(Duration::from_secs(3600));
     if kind != StreamKind::Distributed {
         testbed.apply_fault(Fault::Replay(OWNER));
@@ -141,7 +143,8 @@ fn check_results(testbed: &mut Testbed, kind: StreamKind, may_fail: bool, descri
 }
 
 fn check_seeds(seeds: std::ops::Range<u64>) {
-    let failures = seeds.filter(|seed| std::panic::catch_unwind(|| check_schedule(*seed)).is_err());
+    let check_seed = |seed| check_schedule(seed, |_, _| {});
+    let failures = seeds.filter(|seed| std::panic::catch_unwind(|| check_seed(*seed)).is_err());
     assert_eq!(
         failures.take(10).collect::<Vec<_>>(),
         [0; 0],

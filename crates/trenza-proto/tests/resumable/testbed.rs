@@ -36,6 +36,8 @@ pub enum Fault {
     StopReader(usize, Duration),
     Reset(usize),
     Restart(usize),
+    /// The accepting process loses its pipes, and continues from a snapshot.
+    Upgrade,
     /// The first bytes of the client's first attachment arrive again, from this owner.
     Replay(&'static str),
 }
@@ -288,6 +290,10 @@ impl Testbed {
                 .iter_mut()
                 .for_each(|application| application.stream.reset(9)),
             Fault::Restart(side) => self.restart_side(side),
+            Fault::Upgrade => {
+                crate::snapshots::replace_acceptor(self);
+                self.close_pipes(ACCEPTOR);
+            }
             Fault::Replay(owner) => {
                 let id = self.network.add_pipe(0, owner);
                 self.write_bytes(CLIENT, id, &self.first_write.clone());
@@ -342,6 +348,13 @@ impl Testbed {
 
     fn restart_side(&mut self, side: usize) {
         self.applications[side].clear();
+        self.close_pipes(side);
+        if side == ACCEPTOR {
+            self.table = SessionTable::new(SessionLimits::default());
+        }
+    }
+
+    fn close_pipes(&mut self, side: usize) {
         let open_pipes = self
             .network
             .pipes
@@ -351,7 +364,6 @@ impl Testbed {
             self.network.get_end(side).close(id);
         }
         if side == ACCEPTOR {
-            self.table = SessionTable::new(SessionLimits::default());
             self.new_pipes.clear();
             self.seen_pipe_count = self.network.pipe_count;
         }

@@ -7,6 +7,7 @@ mod failover;
 mod input;
 mod output;
 mod report_attachment;
+mod snapshot;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
