@@ -107,6 +107,9 @@ impl ClientConfig {
 pub struct ServerConfig {
     /// The UDP address. `[::]` serves IPv4 too.
     pub listen: SocketAddr,
+    /// A predecessor's [sockets](crate::Endpoint::duplicate_sockets), in their order. Unless this is
+    /// empty, they replace `listen`, so that no datagram is refused between the two processes.
+    pub inherited_sockets: Vec<std::os::fd::OwnedFd>,
     /// This server's certificate and the authority whose clients it accepts.
     pub credentials: CredentialSource,
     /// The key usages that the certificates of both ends must have.
@@ -159,6 +162,7 @@ impl ServerConfig {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             listen,
+            inherited_sockets: Vec::new(),
             credentials: credentials.into(),
             roles: PeerRoles::default(),
             alpn_protocol: ALPN.to_vec(),

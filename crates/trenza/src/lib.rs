@@ -66,6 +66,7 @@ pub use trenza_proto::{
     PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
     SendDatagramError, ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
 };
+pub use worker::{Suspension, SuspensionError};
 
 // For `trenza check`, which has no endpoint to ask for its `CredentialStatus`.
 #[doc(hidden)]

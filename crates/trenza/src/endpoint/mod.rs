@@ -3,6 +3,7 @@
 mod client;
 mod server;
 mod standby;
+mod succession;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -43,6 +44,7 @@ enum Role {
     Server {
         local_address: SocketAddr,
         accepted: Mutex<mpsc::UnboundedReceiver<Connection>>,
+        resources: succession::ServerResources,
     },
 }
 

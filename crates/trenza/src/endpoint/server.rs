@@ -9,6 +9,7 @@ use std::time::{Instant, SystemTime};
 use tokio::sync::{Mutex, mpsc, watch};
 use trenza_proto as proto;
 
+use super::succession::ServerResources;
 use super::{Endpoint, EndpointState, Role};
 use crate::config::{MAX_WORKER_COUNT, check_transport};
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
@@ -25,7 +26,7 @@ struct Group {
     handler: Handler,
     reloader: Arc<CredentialReloader>,
     /// Closing one socket of a `SO_REUSEPORT` group would renumber the others.
-    _sockets: Vec<OwnedFd>,
+    _sockets: Arc<[OwnedFd]>,
     /// Its lock shows that the connections may be alive.
     _process_record: Option<File>,
     _running: watch::Sender<()>,
@@ -69,7 +70,7 @@ impl Endpoint {
 }
 
 fn start_server(
-    config: ServerConfig,
+    mut config: ServerConfig,
     handler: Handler,
     accepted: mpsc::UnboundedReceiver<Connection>,
 ) -> Result<Endpoint, EndpointError> {
@@ -89,7 +90,7 @@ fn start_server(
         Arc::new(build_proto_config(&config, &settings, &credentials)?),
     );
     let (mut sockets, descriptors) =
-        bind_sockets(&config, &proto_config).map_err(|error| EndpointError::Listen {
+        bind_sockets(&mut config, &proto_config).map_err(|error| EndpointError::Listen {
             address: config.listen,
             error,
         })?;
@@ -119,6 +120,7 @@ fn start_server(
         config.state_directory.as_deref(),
     )?;
     let (inboxes, commands): (Vec<_>, Vec<_>) = workers.iter().map(|_| create_inbox()).unzip();
+    let resources = ServerResources::new(&descriptors);
     let (running_sender, running) = watch::channel(());
     let group = Arc::new(Group {
         workers: workers.clone(),
@@ -132,6 +134,7 @@ fn start_server(
     let role = Role::Server {
         local_address,
         accepted: Mutex::new(accepted),
+        resources,
     };
     // After an error below, dropping the endpoint stops the workers that have started.
     let endpoint = Endpoint(Arc::new(EndpointState {
@@ -142,12 +145,12 @@ fn start_server(
     }));
     let socket_pairs = sockets.into_iter().zip(feed_sockets);
     for (index, ((general, feed), commands)) in socket_pairs.zip(commands).enumerate() {
-        start_worker(group.clone(), index, [general, feed.into()], commands).map_err(|error| {
-            EndpointError::System {
+        let runtime = start_worker(group.clone(), index, [general, feed.into()], commands)
+            .map_err(|error| EndpointError::System {
                 component: "a worker",
                 error,
-            }
-        })?;
+            })?;
+        endpoint.add_worker_runtime(runtime);
     }
     Ok(endpoint)
 }
@@ -179,14 +182,20 @@ fn build_proto_config(
 
 /// The workers' general sockets followed by their feed sockets, and a second descriptor of each.
 fn bind_sockets(
-    config: &ServerConfig,
+    config: &mut ServerConfig,
     proto_config: &proto::ServerConfig,
-) -> io::Result<(Vec<UdpIo>, Vec<OwnedFd>)> {
+) -> io::Result<(Vec<UdpIo>, Arc<[OwnedFd]>)> {
     let program = proto_config.steering().build_socket_filter().into_iter();
     let mut filter: Vec<_> = program
         .map(|proto::FilterInstruction { code, jt, jf, k }| libc::sock_filter { code, jt, jf, k })
         .collect();
-    let sockets = UdpIo::bind_group(config.listen, 2 * config.worker_count, &mut filter)?;
+    let inherited = std::mem::take(&mut config.inherited_sockets);
+    let sockets = UdpIo::open_group(
+        config.listen,
+        inherited,
+        2 * config.worker_count,
+        &mut filter,
+    )?;
     let descriptors = sockets
         .iter()
         .map(|socket| socket.as_fd().try_clone_to_owned())
@@ -199,7 +208,7 @@ fn start_worker(
     index: usize,
     [general_socket, feed_socket]: [Backend; 2],
     commands: mpsc::Receiver<Command>,
-) -> io::Result<()> {
+) -> io::Result<tokio::runtime::Handle> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("trenza-blocking")
@@ -223,6 +232,7 @@ fn start_worker(
     };
     // Once the endpoint is dropped, each worker stops with its own last connection.
     runtime.spawn(group.reloader.clone().run());
+    let handle = runtime.handle().clone();
     let run_worker = move || {
         // Without one of its workers, the server would silently ignore that worker's clients.
         if runtime.block_on(runtime.spawn(driver.run())).is_err() {
@@ -236,5 +246,5 @@ fn start_worker(
     std::thread::Builder::new()
         .name(format!("trenza-{index}"))
         .spawn(run_worker)
-        .map(drop)
+        .map(|_| handle)
 }

@@ -89,15 +89,34 @@ impl UdpIo {
         socket_count: usize,
         filter: &mut [libc::sock_filter],
     ) -> io::Result<Vec<Self>> {
-        // The first socket binds exclusively, so that it cannot join another process's group.
-        let mut sockets = vec![Self::bind(address, &SocketOptions::default())?];
+        Self::open_group(address, Vec::new(), socket_count, filter)
+    }
+
+    /// Like [`bind_group`](Self::bind_group), but begins with the `inherited` sockets of an earlier group.
+    pub(crate) fn open_group(
+        address: SocketAddr,
+        mut inherited: Vec<std::os::fd::OwnedFd>,
+        socket_count: usize,
+        filter: &mut [libc::sock_filter],
+    ) -> io::Result<Vec<Self>> {
+        // Linux fills a closed socket's index with the last one, so the others keep theirs.
+        inherited.truncate(socket_count);
+        let adopt = |descriptor: std::os::fd::OwnedFd| Self::from_socket(descriptor.into());
+        let mut sockets = inherited
+            .into_iter()
+            .map(adopt)
+            .collect::<io::Result<Vec<_>>>()?;
+        if sockets.is_empty() {
+            // The first socket binds exclusively, so that it cannot join another process's group.
+            sockets.push(Self::bind(address, &SocketOptions::default())?);
+        }
         if socket_count > 1 {
             let reuse_port = SockRef::from(&sockets[0]).set_reuse_port(true);
             let options = SocketOptions {
                 reuse_port: true,
                 ..SocketOptions::default()
             };
-            for _ in 1..socket_count {
+            for _ in sockets.len()..socket_count {
                 sockets.push(match reuse_port {
                     Ok(()) => Self::bind(sockets[0].local_address, &options)?,
                     Err(_) => Self::from_socket(sockets[0].socket.try_clone()?)?,

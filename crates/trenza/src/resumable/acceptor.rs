@@ -26,8 +26,8 @@ const FIRST_FRAME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The sessions and streams of one accepting process. Clones share them.
 #[derive(Clone)]
 pub struct Acceptor {
-    table: Arc<Mutex<SessionTable<Driver>>>,
-    class: Class,
+    pub(super) table: Arc<Mutex<SessionTable<Driver>>>,
+    pub(super) class: Class,
     /// Runs from the first pipe that is not a QUIC stream.
     pause_timer: Arc<OnceLock<Arc<PauseTimer>>>,
 }
@@ -209,6 +209,23 @@ impl Acceptor {
         streams.map(|(_, driver)| driver.clone()).collect()
     }
 
+    /// Runs a stream of the table on the current runtime, and removes it at its end.
+    pub(super) fn start_stream(
+        &self,
+        owner: String,
+        id: ResumableId,
+        driver: &Driver,
+    ) -> (Sender, Receiver) {
+        let (table, run_stream) = (Arc::clone(&self.table), driver.run());
+        let registration =
+            scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
+        tokio::spawn(async move {
+            run_stream.await;
+            drop(registration);
+        });
+        create_halves(driver)
+    }
+
     /// A stream whose first attachment `is_reset` uses up its number, and never reaches the application.
     fn find_stream(
         &self,
@@ -235,14 +252,7 @@ impl Acceptor {
             state.pause_timer = Some(Arc::clone(&timer));
             (state.stream).set_pause_source(move || timer.find_pause_end());
         }
-        let (table, owner, run_stream) = (Arc::clone(&self.table), owner.to_owned(), driver.run());
-        let registration =
-            scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
-        tokio::spawn(async move {
-            run_stream.await;
-            drop(registration);
-        });
-        let (sender, receiver) = create_halves(&driver);
+        let (sender, receiver) = self.start_stream(owner.to_owned(), id, &driver);
         Ok((
             driver,
             Accepted::Stream {

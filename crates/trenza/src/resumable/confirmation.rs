@@ -84,6 +84,9 @@ impl State {
     fn find_pause_end(&self) -> Instant {
         let pause_end = (self.worker.as_ref()).and_then(|worker| worker.find_pause_end());
         let timer_pause_end = (self.pause_timer.as_ref()).and_then(|timer| timer.find_pause_end());
-        (pause_end.map(convert_instant).max(timer_pause_end)).unwrap_or(Instant::ZERO)
+        (pause_end.map(convert_instant).max(timer_pause_end))
+            .map_or(self.inherited_pause_end, |end| {
+                end.max(self.inherited_pause_end)
+            })
     }
 }

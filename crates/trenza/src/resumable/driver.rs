@@ -18,7 +18,9 @@ use crate::worker::{TICK_INTERVAL, Worker, read_suspend_duration};
 
 const SCRATCH_LENGTH: usize = 64 << 10;
 
-static EPOCH: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
+/// It precedes the process by more than the ages in a restored stream.
+static EPOCH: LazyLock<tokio::time::Instant> =
+    LazyLock::new(|| tokio::time::Instant::now() - std::time::Duration::from_secs(3600));
 
 thread_local! {
     static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
@@ -64,6 +66,8 @@ pub(super) struct State {
     pub pause_timer: Option<Arc<PauseTimer>>,
     /// Set while one of `end_waiters` waits for the peer's answer after a pause.
     pub unconfirmed_pause_end: Option<Instant>,
+    /// The end of a pause that no worker of this process has seen, or `ZERO`.
+    pub inherited_pause_end: Instant,
 }
 
 impl Driver {
@@ -81,6 +85,7 @@ impl Driver {
             worker: None,
             pause_timer: None,
             unconfirmed_pause_end: None,
+            inherited_pause_end: Instant::ZERO,
         })))
     }
 

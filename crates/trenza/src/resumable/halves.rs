@@ -23,7 +23,7 @@ use crate::{PauseGuard, StreamSink};
 /// Dropped before [`finish`](Self::finish), it resets both directions with code 0. As an
 /// [`AsyncWrite`], `shutdown` is `finish`, and `flush` does nothing.
 pub struct Sender {
-    driver: Driver,
+    pub(super) driver: Driver,
     is_finished: bool,
 }
 
@@ -41,7 +41,7 @@ pub(super) fn create_halves(driver: &Driver) -> (Sender, Receiver) {
     (
         Sender {
             driver: driver.clone(),
-            is_finished: false,
+            is_finished: driver.lock().stream.is_finished(),
         },
         Receiver {
             driver: driver.clone(),

@@ -12,6 +12,7 @@ mod halves;
 mod pause_timer;
 mod pipe;
 mod session;
+mod snapshot;
 mod wake_filter;
 
 pub use acceptor::{AcceptError, Accepted, Acceptor, accept_distributed};
@@ -19,8 +20,10 @@ pub use client::{Client, ClientConfig};
 pub(crate) use driver::Driver;
 pub use halves::{Receiver, Sender};
 pub use session::{Session, SessionError};
+pub use snapshot::{RestoredStream, SavedStream, StreamHandle};
 pub use trenza_proto::resumable::{
     BudgetLimits, CODE_PEER_GONE, CODE_PEER_UNREACHABLE, CODE_PROTOCOL_VIOLATION, DETACHED_TIMEOUT,
-    Expiry, Hedging, MAX_DATAGRAM_LENGTH, MAX_LABEL_LENGTH, Rejection, ResumableId, SessionId,
-    SessionLimits as AcceptorConfig, Stats, StreamError, StreamKind,
+    Expiry, Hedging, InvalidSnapshot, MAX_DATAGRAM_LENGTH, MAX_LABEL_LENGTH, Rejection,
+    ResumableId, SessionId, SessionLimits as AcceptorConfig, SessionSnapshot, Stats, StreamError,
+    StreamKind, StreamSnapshot,
 };

@@ -164,11 +164,16 @@ impl Driver {
         // Later timers wait for the end of a pause too.
         let deadline = self.poll_time.unwrap_or(deadline);
         state.driver = (!is_busy).then(|| context.waker().clone());
+        let suspension = state.suspension.take();
         drop(state);
 
         self.sockets.send_batches();
         worker.write_to_sinks(&mut self.ready_sinks);
         self.deliver_connections();
+        if let Some(request) = suspension {
+            request.block_thread(&worker, &mut self.sockets);
+            is_busy = true;
+        }
         if has_stopped {
             Poll::Ready(ControlFlow::Break(()))
         } else if is_busy || self.poll_timer(context, now, deadline).is_ready() {

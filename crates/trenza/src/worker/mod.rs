@@ -7,6 +7,7 @@ mod moderation;
 mod pause;
 mod sinks;
 mod sockets;
+mod suspension;
 mod table;
 mod timer_budget;
 
@@ -27,7 +28,10 @@ use crate::network::GatewayEntry;
 use crate::{Connection, ConnectionError};
 
 pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
-pub(crate) use pause::{PauseDetector, TICK_INTERVAL, read_suspend_duration};
+pub(crate) use pause::{
+    MIN_PAUSE, PauseDetector, TICK_INTERVAL, read_boot_time, read_suspend_duration,
+};
+pub use suspension::{Suspension, SuspensionError};
 pub(crate) use table::{Entry, SendEnd, Topic};
 
 /// How long a stopping worker keeps trying to send its closes.
@@ -59,6 +63,7 @@ pub(crate) struct State {
     driver: Option<Waker>,
     phase: Phase,
     pauses: pause::PauseDetector,
+    suspension: Option<suspension::SuspensionRequest>,
 }
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -93,6 +98,7 @@ impl Worker {
             driver: None,
             phase: Phase::Running,
             pauses: pause::PauseDetector::new(Instant::ZERO + epoch.elapsed()),
+            suspension: None,
         });
         Arc::new(Self { state, epoch })
     }

@@ -8,7 +8,7 @@ use trenza_proto::Instant;
 use super::{Phase, Worker};
 
 /// A peer abandons a connection only after a longer silence than this.
-const MIN_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// An idle worker runs this often, so that its idleness is not taken for a pause.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// The packets that arrived during a pause have been read this long after it.
@@ -66,7 +66,7 @@ impl PauseDetector {
     }
 }
 
-fn read_boot_time() -> Duration {
+pub(crate) fn read_boot_time() -> Duration {
     let time = ClockId::CLOCK_BOOTTIME.now();
     time.expect("Linux has CLOCK_BOOTTIME").into()
 }
