@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use trenza_proto::resumable::{Budget, Counters, Stream};
@@ -16,7 +16,7 @@ use trenza_proto::resumable::{Budget, Counters, Stream};
 use super::driver::{Driver, read_clock};
 use super::halves::create_halves;
 use super::pipe::{Connections, Pipe};
-use super::session::{SessionManager, SessionState, request_session};
+use super::session::{SessionDemand, SessionManager, SessionState, request_session};
 use super::{
     BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError,
     SessionId, Stats, StreamError, StreamKind,
@@ -74,8 +74,7 @@ struct ClientState {
     counters: Arc<Counters>,
     connections: watch::Receiver<Connections>,
     session: watch::Sender<SessionState>,
-    /// Makes the session's task send a request.
-    session_demand: Arc<Notify>,
+    session_demand: Arc<SessionDemand>,
     unreachable: watch::Receiver<Option<u64>>,
     /// Each stream's task holds a receiver.
     running_streams: watch::Sender<()>,
@@ -155,6 +154,27 @@ impl Client {
     /// refuses it.
     pub fn repeat_session_request(&self) {
         self.0.session_demand.notify_one();
+    }
+
+    /// If the session has `label`, opens no further stream in it, and requests the next one through
+    /// `connection`. For an accepting process that has failed together with the client's own gateway.
+    pub fn replace_session(&self, label: &[u8], connection: &Connection) {
+        if (self.0.session).send_if_modified(|state| state.invalidate_label(label)) {
+            self.0.session_demand.request_through(connection);
+        }
+    }
+
+    /// Waits until the [label](Session::label) of the session differs from `label`, and returns it.
+    /// `None` stands for a refusal. Cancel-safe.
+    pub async fn wait_for_other_label(&self, label: Option<&Bytes>) -> Option<Bytes> {
+        let has_changed = |state: &SessionState| state.get_label().is_some_and(|new| new != label);
+        let mut session = self.0.session.subscribe();
+        session
+            .wait_for(has_changed)
+            .await
+            .ok()?
+            .get_label()?
+            .cloned()
     }
 
     /// Sends `prefix` and a session request through the standby gateway, once there is one. Returns the

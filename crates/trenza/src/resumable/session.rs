@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use thiserror::Error;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
@@ -66,6 +67,29 @@ impl SessionState {
         }
     }
 
+    /// The label of the accepting process, or `None` after a refusal. The outer value is `None`
+    /// while a request is pending.
+    pub fn get_label(&self) -> Option<Option<&Bytes>> {
+        match self {
+            Self::Issued(grant) => Some(Some(&grant.label)),
+            Self::Refused { .. } => Some(None),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the current session had `label`.
+    pub fn invalidate_label(&mut self, label: &[u8]) -> bool {
+        match self {
+            Self::Issued(Grant {
+                id, label: current, ..
+            }) if current == label => {
+                let id = *id;
+                self.invalidate_session(id)
+            }
+            _ => false,
+        }
+    }
+
     /// Returns whether `id` was the current session.
     pub fn invalidate_session(&mut self, id: SessionId) -> bool {
         let is_current = self.get_session_id() == Some(id);
@@ -97,10 +121,29 @@ impl Session {
     }
 }
 
+/// Makes the session's task send a request.
+#[derive(Default)]
+pub(super) struct SessionDemand {
+    notify: Notify,
+    /// The connection for that request, instead of the primary.
+    connection: Mutex<Option<Connection>>,
+}
+
+impl SessionDemand {
+    pub fn notify_one(&self) {
+        self.notify.notify_one();
+    }
+
+    pub fn request_through(&self, connection: &Connection) {
+        *self.connection.lock() = Some(connection.clone());
+        self.notify_one();
+    }
+}
+
 pub(super) struct SessionManager {
     pub state: watch::Sender<SessionState>,
     /// Asks for the first request, or for another because the session is unknown at the other end.
-    pub demand: Arc<Notify>,
+    pub demand: Arc<SessionDemand>,
     /// The connection on which the accepting process was last unreachable.
     pub unreachable: watch::Sender<Option<u64>>,
     config: ClientConfig,
@@ -131,7 +174,7 @@ impl SessionManager {
     pub async fn run(mut self, mut connections: watch::Receiver<Connections>) {
         let demand = Arc::clone(&self.demand);
         if matches!(*self.state.borrow(), SessionState::Unrequested) {
-            demand.notified().await;
+            demand.notify.notified().await;
             self.state.send_replace(SessionState::Pending);
         }
         loop {
@@ -139,7 +182,14 @@ impl SessionManager {
             let id = primary.as_ref().map(Connection::id);
             let is_replaced =
                 |connections: &Connections| connections.primary.as_ref().map(Connection::id) != id;
+            let other = demand.connection.lock().take();
             let keep_session = async {
+                if let Some(other) = other.filter(|other| Some(other.id()) != id) {
+                    tokio::select! {
+                        () = self.keep_session_until_refusal(&other) => {}
+                        () = other.draining() => {}
+                    }
+                }
                 if let Some(primary) = &primary {
                     self.keep_session(primary).await;
                 }
@@ -147,7 +197,7 @@ impl SessionManager {
             };
             tokio::select! {
                 () = keep_session => {}
-                () = demand.notified() => {}
+                () = demand.notify.notified() => {}
                 true = async { connections.wait_for(is_replaced).await.is_ok() } => {}
             }
         }
@@ -156,16 +206,8 @@ impl SessionManager {
     /// Repeats the request whenever its pipe ends, until `connection` ends or refuses it.
     async fn keep_session(&mut self, connection: &Connection) {
         let mut retry_delay = MIN_RETRY_DELAY;
-        while let Ok((mut send, receive)) = connection.open_bi().await {
-            send.set_class(self.config.class);
-            let stream_id = send.id();
-            let mut pipe = Pipe::new(send, receive);
-            let result = self.publish_session(&mut pipe).await;
-            if result.is_ok() {
-                connection.update(|connection, _| connection.mark_stream_idle(stream_id));
-                pipe.wait_until_closed().await;
-            }
-            drop(pipe);
+        loop {
+            let result = self.hold_session(connection).await;
             let is_retried = |code: &u64| {
                 [0, CODE_PEER_GONE, CODE_PEER_UNREACHABLE].contains(code)
                     || self.config.retried_codes.contains(code)
@@ -191,6 +233,26 @@ impl SessionManager {
             self.state.send_replace(SessionState::Pending);
             sleep(retry_delay).await;
         }
+    }
+
+    /// For a connection other than the primary, whose refusals say nothing about the primary's gateway.
+    async fn keep_session_until_refusal(&mut self, connection: &Connection) {
+        while self.hold_session(connection).await.is_ok() && connection.close_reason().is_none() {
+            self.state.send_replace(SessionState::Pending);
+            sleep(MIN_RETRY_DELAY).await;
+        }
+    }
+
+    /// Requests a session through `connection`, and returns when the request's pipe has ended.
+    async fn hold_session(&mut self, connection: &Connection) -> io::Result<()> {
+        let (mut send, receive) = connection.open_bi().await.map_err(io::Error::other)?;
+        send.set_class(self.config.class);
+        let stream_id = send.id();
+        let mut pipe = Pipe::new(send, receive);
+        self.publish_session(&mut pipe).await?;
+        connection.update(|connection, _| connection.mark_stream_idle(stream_id));
+        pipe.wait_until_closed().await;
+        Ok(())
     }
 
     /// Publishes the session that `pipe` gets.

@@ -186,6 +186,23 @@ fn a_stream_continues_through_closed_connections_and_a_drain() {
 }
 
 #[test]
+fn a_session_is_replaced_through_the_standby() {
+    run_test(async {
+        let mut backend = Backend::new();
+        let client = backend.create_client(Class::Standard, MERGED_PREFIX);
+        let label = client.wait_for_other_label(None).await.unwrap();
+        let standby = backend.vehicle.standby().await.unwrap();
+        client.replace_session(b"other label", &standby);
+        assert!(client.has_session());
+        let sent_bytes = standby.stats().stream_bytes;
+        client.replace_session(&label, &standby);
+        assert!(!client.has_session());
+        backend.open_stream(&client, StreamKind::Bytes).await;
+        assert!(standby.stats().stream_bytes > sent_bytes);
+    });
+}
+
+#[test]
 fn a_restarted_acceptor_resets_old_streams_and_issues_a_new_session() {
     run_test(async {
         let mut backend = Backend::new();
