@@ -179,6 +179,12 @@ impl Connection {
         self.inspect(|connection, _| connection.rate_estimate(class))
     }
 
+    /// Restarts congestion control with `algorithm` on the connection's present links, and so for
+    /// every connection that shares them. Call it before the connection carries load.
+    pub fn set_congestion_algorithm(&self, algorithm: trenza_proto::CongestionAlgorithm) {
+        self.update(|connection, _| connection.set_congestion_algorithm(algorithm));
+    }
+
     /// The age of the oldest undelivered `realtime` byte, and whether a backup link carries the class.
     pub fn realtime_status(&self) -> RealtimeStatus {
         self.inspect(|connection, _| connection.realtime_status())

@@ -188,6 +188,15 @@ impl Congestion {
         Self::with_controller(controller, now)
     }
 
+    /// Starts a new controller. The packets in flight still count against its window.
+    pub fn replace_algorithm(&mut self, algorithm: CongestionAlgorithm, now: Instant) {
+        let flight = std::mem::take(&mut self.flight);
+        *self = Self {
+            flight,
+            ..Self::new(algorithm, now)
+        };
+    }
+
     fn with_controller(controller: AnyController, now: Instant) -> Self {
         Self {
             pacer: Pacer::new(now, controller.get().pacing_rate(), INITIAL_BALANCE),

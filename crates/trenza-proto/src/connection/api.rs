@@ -11,8 +11,8 @@ use crate::control::Control;
 use crate::path::PathState;
 use crate::scheduler::{Ranking, compute_repair_share};
 use crate::{
-    Class, ConnectionError, ConnectionStats, Direction, Instant, PathStats, PeerIdentity,
-    ReadError, RealtimeStatus, SendDatagramError, StreamId, WriteError,
+    Class, CongestionAlgorithm, ConnectionError, ConnectionStats, Direction, Instant, PathStats,
+    PeerIdentity, ReadError, RealtimeStatus, SendDatagramError, StreamId, WriteError,
 };
 
 /// Unsent data covers this long beyond the RTTs, so that a late application task leaves no link idle.
@@ -278,6 +278,22 @@ impl ConnectionRef<'_> {
                     / 100.0) as u64
             })
             .sum()
+    }
+
+    /// Restarts congestion control with `algorithm` on the connection's present links, and so for
+    /// every connection that shares them.
+    pub fn set_congestion_algorithm(&mut self, algorithm: CongestionAlgorithm) {
+        let now = self.context.now;
+        for link in self
+            .connection
+            .paths
+            .iter()
+            .filter_map(|path| path.link_id())
+        {
+            (self.context.links).modify(link, |link| {
+                link.congestion.replace_algorithm(algorithm, now)
+            });
+        }
     }
 
     /// How fresh the `realtime` data is that this end sends.

@@ -107,6 +107,20 @@ fn new_ip_address_has_initial_values_and_resumes_only_a_large_window() {
 }
 
 #[test]
+fn a_replaced_algorithm_keeps_the_packets_in_flight() {
+    let now = Instant::ZERO;
+    let mut congestion = Congestion::new(CongestionAlgorithm::Provisioned, now);
+    for _ in 0..100 {
+        congestion.on_sent(now, 1200);
+    }
+    let later = now + Duration::from_secs(1);
+    assert!(congestion.next_send_time(later, trenza_proto::Class::Bulk) <= later);
+    congestion.replace_algorithm(CongestionAlgorithm::Cubic, later);
+    let send_time = congestion.next_send_time(later, trenza_proto::Class::Bulk);
+    assert_eq!(send_time, Instant::NEVER);
+}
+
+#[test]
 fn provisioned_window_survives_loss_and_an_address_change() {
     let mut now = Instant::ZERO;
     let mut congestion = Congestion::new(CongestionAlgorithm::Provisioned, now);
