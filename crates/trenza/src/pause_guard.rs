@@ -46,10 +46,14 @@ impl RelayedPeer {
         (!is_confirmed).then_some(pause_end)
     }
 
+    async fn ping_sender(&self) -> Result<(), ConfirmationError> {
+        let result = (self.request_confirmation)().await;
+        result.map_err(|error| ConfirmationError::Relay(Arc::new(error)))
+    }
+
     async fn confirm_sender(&self) -> Result<(), ConfirmationError> {
         while let Some(pause_end) = self.find_unconfirmed_pause_end() {
-            let result = (self.request_confirmation)().await;
-            result.map_err(|error| ConfirmationError::Relay(Arc::new(error)))?;
+            self.ping_sender().await?;
             *self.confirmed_pause_end.lock() = Some(pause_end);
         }
         Ok(())
@@ -106,6 +110,16 @@ impl PauseGuard {
             GuardedPeer::Relayed(peer) => peer.confirm_sender().await?,
         }
         Ok(())
+    }
+
+    /// Waits for an answer that the peer sends after this call, also without a pause. On a resumable
+    /// stream, it updates [`confirmed_offset`](crate::resumable::Sender::confirmed_offset). Cancel-safe.
+    pub async fn ping_peer(&self) -> Result<(), ConfirmationError> {
+        match &self.0 {
+            GuardedPeer::Connection(connection) => Ok(connection.ping_peer().await?),
+            GuardedPeer::Resumable(driver) => Ok(driver.ping_peer().await?),
+            GuardedPeer::Relayed(peer) => peer.ping_sender().await,
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use trenza_proto::Instant;
 use trenza_proto::resumable::StreamError;
 
 use super::driver::{Driver, State, convert_instant, read_clock};
+use super::halves::wait_for_end;
 use crate::{ConnectionError, RecvStream};
 
 type Confirmation = Pin<Box<dyn Future<Output = Result<(), ConnectionError>> + Send>>;
@@ -58,6 +59,15 @@ impl Driver {
 
     pub(crate) async fn confirm_peer(&self) -> Result<(), StreamError> {
         poll_fn(|context| self.lock().poll_confirmation(context)).await
+    }
+
+    /// Waits for a report that the other end sends after this call.
+    pub(crate) async fn ping_peer(&self) -> Result<(), StreamError> {
+        let time = self.update(|stream, now| {
+            stream.request_confirmation(now);
+            now
+        });
+        wait_for_end(self, |stream| stream.poll_confirmation(time)).await
     }
 }
 

@@ -188,6 +188,16 @@ impl Receiver {
         now - arrival_time.min(now)
     }
 
+    /// Like [`RecvStream::count_unread_bytes`](crate::RecvStream::count_unread_bytes).
+    pub fn count_unread_bytes(&self) -> u64 {
+        self.driver.lock().stream.count_unread_bytes()
+    }
+
+    /// Like [`RecvStream::has_received_end`](crate::RecvStream::has_received_end).
+    pub fn has_received_end(&self) -> bool {
+        self.driver.lock().stream.has_received_end()
+    }
+
     /// The datagrams that have arrived, and have not been read.
     pub fn count_unread_datagrams(&self) -> usize {
         self.driver.lock().stream.count_unread_datagrams()
@@ -237,7 +247,10 @@ impl Receiver {
     }
 }
 
-async fn wait_for_end<T>(driver: &Driver, check: impl Fn(&Stream<Pipe>) -> Poll<T>) -> T {
+pub(super) async fn wait_for_end<T>(
+    driver: &Driver,
+    check: impl Fn(&Stream<Pipe>) -> Poll<T>,
+) -> T {
     poll_fn(|context| {
         let mut state = driver.lock();
         let poll = check(&state.stream);

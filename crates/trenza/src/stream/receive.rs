@@ -132,6 +132,14 @@ impl RecvStream {
         (self.connection).inspect(|connection, _| connection.count_unread_bytes(self.id))
     }
 
+    /// Whether all of the stream has arrived, including its end. It may not have been read yet.
+    pub fn has_received_end(&self) -> bool {
+        let check =
+            |connection: &mut ConnectionRef, _: &mut Entry| connection.check_receive(self.id);
+        matches!(self.end, Some(ReceiveEnd::Finished))
+            || matches!(self.connection.inspect(check), Ok(true))
+    }
+
     /// Fills `buffer`. Not cancel-safe.
     pub async fn read_exact(&mut self, buffer: &mut [u8]) -> Result<(), ReadExactError> {
         let mut length = 0;

@@ -303,6 +303,16 @@ impl<P> Stream<P> {
             .map_ok(|_| self.receive.read_datagram())
     }
 
+    /// The bytes that have arrived without a gap, and have not been read.
+    pub fn count_unread_bytes(&self) -> u64 {
+        self.receive.received_offset() - self.receive.read_offset()
+    }
+
+    /// Whether all of the peer's direction has arrived, including its end.
+    pub fn has_received_end(&self) -> bool {
+        self.receive.has_fin()
+    }
+
     /// The datagrams that have arrived whole, and have not been read. 0 on a stream of bytes.
     pub fn count_unread_datagrams(&self) -> usize {
         (self.check_kind(true)).map_or(0, |()| self.receive.count_unread_datagrams())
