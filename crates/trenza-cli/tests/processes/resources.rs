@@ -74,7 +74,7 @@ fn the_agent_of_a_busy_vehicle_fits_in_32_mib() {
 }
 
 #[test]
-#[ignore = "needs a limit of more than 10,000 file descriptors"]
+#[ignore = "a measurement, which needs a release build and 11,000 file descriptors"]
 fn five_thousand_connections_fit_in_the_agents_memory() {
     let testbed = start_direct_testbed(|testbed| {
         let [forward, service] = [30000, 30001].map(|port| format!("{}:{port}", testbed.ip()));
@@ -229,7 +229,7 @@ fn memory_does_not_grow_with_the_size_of_a_file() {
 }
 
 #[test]
-#[ignore = "needs 15 GB of disk"]
+#[ignore = "a measurement, which needs 15 GB of disk"]
 fn a_5_gb_file_is_saved_in_bounded_memory() {
     measure_upload(|directory| create_random_file(directory, 5000), send_files);
 }
