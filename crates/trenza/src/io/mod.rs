@@ -4,6 +4,8 @@
 
 mod backend;
 mod batch;
+mod link_socket;
+mod nat64;
 pub(crate) mod netlink;
 #[allow(unsafe_code)]
 mod system;
@@ -19,6 +21,8 @@ use std::os::fd::AsRawFd;
 
 pub(crate) use backend::Backend;
 pub use batch::{Arrival, MAX_SEGMENTS, ReceiveBatch, SendBatch};
+pub(crate) use link_socket::{LinkSocket, LinkSocketHandle};
+pub(crate) use nat64::Nat64Prefix;
 pub(crate) use system::{register_reader, set_option, try_register_reader};
 pub use udp::{SocketOptions, UdpIo};
 

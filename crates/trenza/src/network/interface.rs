@@ -13,9 +13,13 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::unix::AsyncFd;
 use trenza_proto::Families;
 
-use super::source_port::PortSearch;
+use super::nat64_discovery::{Nat64Discovery, ROUTE_TEST_ADDRESS};
+use super::source_port::{PortSearch, Silence};
 use crate::io::netlink::find_short_name;
-use crate::io::{Backend, SocketOptions, UdpIo, register_reader, set_option};
+use crate::io::{
+    Backend, LinkSocket, LinkSocketHandle, Nat64Prefix, SocketOptions, UdpIo, register_reader,
+    set_option,
+};
 use crate::{CustomLink, LinkConfig, LinkSource};
 
 /// The local state of one configured link. Whether packets pass is in [`LinkStats`](crate::LinkStats).
@@ -36,7 +40,9 @@ struct Binding {
     device_index: Option<u32>,
     /// The source address towards each gateway address that the link can reach.
     sources: BTreeMap<SocketAddr, IpAddr>,
+    /// Those of the gateway addresses, which differ from those of the sources behind a NAT64.
     families: Families,
+    nat64: Option<Nat64Prefix>,
 }
 
 impl Binding {
@@ -45,6 +51,7 @@ impl Binding {
         let keeps_source =
             |(gateway, source)| self.sources.get(gateway).is_none_or(|old| old == source);
         self.device_index == new.device_index
+            && self.nat64 == new.nat64
             && self.families.ipv4 >= new.families.ipv4
             && self.families.ipv6 >= new.families.ipv6
             && new.sources.iter().all(keeps_source)
@@ -63,8 +70,11 @@ impl Binding {
 type OpenSocket = (AsyncFd<Backend>, Families);
 
 pub(super) struct Interface {
-    source: LinkSource,
+    pub source: LinkSource,
     binding: Option<Binding>,
+    pub socket: LinkSocketHandle,
+    /// Set while the link has IPv6 and reaches no gateway address without translation.
+    pub nat64: Option<Nat64Discovery>,
     port_search: PortSearch,
     /// The port to which the link changes at its next refresh.
     new_port: Option<u16>,
@@ -82,6 +92,8 @@ impl Interface {
         Self {
             source: link.source,
             binding: None,
+            socket: LinkSocketHandle::default(),
+            nat64: None,
             port_search: PortSearch::default(),
             new_port: None,
             has_shortage: false,
@@ -133,10 +145,11 @@ impl Interface {
     }
 
     /// Returns whether the link needs a refresh for a new port or status. See [`PortSearch::advance`].
-    pub fn search_port(&mut self, silent: &[SocketAddr], first_delay: Duration) -> bool {
+    pub fn search_port(&mut self, silence: &Silence, first_delay: Duration) -> bool {
         let mut mtu = 0;
+        let nat64 = self.binding.as_ref().and_then(|binding| binding.nat64);
         let connect = |gateway| {
-            let socket = connect_socket(&self.source, gateway)?;
+            let socket = connect_socket(&self.source, translate_address(nat64, gateway))?;
             // A fragmented probe would pass where the link's own packets cannot.
             set_option(
                 socket.as_fd(),
@@ -148,8 +161,14 @@ impl Interface {
             Ok(socket)
         };
         let (link, is_up) = (&self.status.name, self.binding.is_some());
-        match (self.port_search).advance(Instant::now(), silent, first_delay, connect) {
-            Ok(None) if is_up && (silent.is_empty() || mtu > 0) => {
+        match (self.port_search).advance(
+            Instant::now(),
+            silence,
+            first_delay,
+            &self.socket,
+            connect,
+        ) {
+            Ok(None) if is_up && (!silence.is_link_silent() || mtu > 0) => {
                 return self.status.error.take().is_some() || self.new_port.is_some();
             }
             Ok(None) => {}
@@ -194,13 +213,40 @@ impl Interface {
         }
     }
 
-    fn find_binding(&self, gateways: &[SocketAddr]) -> io::Result<Binding> {
+    /// Uses a NAT64 only if the link reaches no gateway address without one.
+    fn find_binding(&mut self, gateways: &[SocketAddr]) -> io::Result<Binding> {
+        let native = self.inspect_routes(gateways, None);
+        if native.as_ref().is_err_and(is_shortage) {
+            return native;
+        }
+        let needs_nat64 = native.is_err()
+            && self.custom_link().is_none()
+            && gateways.iter().any(SocketAddr::is_ipv4);
+        let route = needs_nat64.then(|| self.inspect_routes(&[ROUTE_TEST_ADDRESS], None));
+        let source = route.and_then(|route| route.ok()?.sources.into_values().next());
+        if source != self.nat64.as_ref().map(|discovery| discovery.source) {
+            self.nat64 = source.map(Nat64Discovery::new);
+        }
+        match self.nat64.as_ref().map(|discovery| discovery.prefix) {
+            None => native,
+            Some(None) => Err(io::Error::other(
+                "the link has only IPv6, the gateways only IPv4, and no DNS64 server has named a NAT64",
+            )),
+            Some(prefix) => self.inspect_routes(gateways, prefix),
+        }
+    }
+
+    fn inspect_routes(
+        &self,
+        gateways: &[SocketAddr],
+        nat64: Option<Nat64Prefix>,
+    ) -> io::Result<Binding> {
         let (device_index, device_addresses) =
             self.device().map(inspect_device).transpose()?.unzip();
         let mut sources = BTreeMap::new();
         let mut reason = "no gateway's name has been resolved".to_owned();
         for &gateway in gateways {
-            match self.find_source(gateway) {
+            match self.find_source(translate_address(nat64, gateway)) {
                 // For an interface without an address, the kernel borrows another interface's.
                 Ok(source)
                     if device_addresses
@@ -220,9 +266,10 @@ impl Interface {
         Ok(Binding {
             device_index,
             families: Families {
-                ipv4: sources.values().any(IpAddr::is_ipv4),
-                ipv6: sources.values().any(IpAddr::is_ipv6),
+                ipv4: nat64.is_some() || sources.values().any(IpAddr::is_ipv4),
+                ipv6: nat64.is_none() && sources.values().any(IpAddr::is_ipv6),
             },
+            nat64,
             sources,
         })
     }
@@ -231,25 +278,31 @@ impl Interface {
         let families = binding.families;
         let ip = match self.source {
             LinkSource::Address(ip) => ip.to_canonical(),
-            _ if families.ipv6 => Ipv6Addr::UNSPECIFIED.into(),
+            _ if families.ipv6 || binding.nat64.is_some() => Ipv6Addr::UNSPECIFIED.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
         let options = SocketOptions {
             device: self.device().map(find_short_name).transpose()?,
             ..SocketOptions::default()
         };
-        let (port, socket) = match self.custom_link() {
-            Some(link) => (0, link.open_socket()?),
+        let (port, socket, handle) = match self.custom_link() {
+            Some(link) => (0, link.open_socket()?, LinkSocketHandle::default()),
             None => {
                 let socket = UdpIo::bind(SocketAddr::new(ip, port), &options)?;
-                (socket.local_address().port(), socket.into())
+                let port = socket.local_address().port();
+                let (socket, handle) = LinkSocket::new(socket, binding.nat64);
+                (port, Backend::for_client(socket), handle)
             }
         };
         let socket = register_reader(socket)?;
         self.status.local_addresses = binding.list_local_addresses(port);
-        self.binding = Some(binding);
+        (self.binding, self.socket) = (Some(binding), handle);
         Ok((socket, families))
     }
+}
+
+fn translate_address(nat64: Option<Nat64Prefix>, gateway: SocketAddr) -> SocketAddr {
+    nat64.map_or(gateway, |prefix| prefix.embed_address(gateway))
 }
 
 /// Whether the process or the host lacks descriptors, memory or ephemeral ports.

@@ -4,6 +4,7 @@ mod custom;
 mod interface;
 mod link_lookup;
 mod lookup;
+mod nat64_discovery;
 mod resolver;
 mod source_port;
 
@@ -11,7 +12,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::socket::{
     self, AddressFamily, MsgFlags, NetlinkAddr, SockFlag, SockProtocol, SockType,
@@ -29,8 +30,9 @@ pub use custom::CustomLink;
 use interface::Interface;
 pub use interface::{InterfaceStatus, ensure_interface_support};
 pub use lookup::resolve_host;
+use nat64_discovery::find_prefix;
 pub(crate) use resolver::{GatewayEntry, Resolver, parse_gateways};
-use source_port::PORT_SEARCH_INTERVAL;
+use source_port::{PORT_SEARCH_INTERVAL, Silence};
 
 /// One change of an interface causes a burst of notifications, which are handled together.
 const DEBOUNCE_DELAY: Duration = Duration::from_millis(20);
@@ -90,10 +92,20 @@ impl Monitor {
         let _forwarders: JoinSet<()> = (self.interfaces.iter().filter_map(Interface::custom_link))
             .map(|link| link.clone().forward_changes(Arc::clone(&custom_changes)))
             .collect();
+        let mut prefix_lookups = JoinSet::new();
         let mut needs_refresh = true;
         loop {
             if needs_refresh {
                 self.refresh_interfaces();
+            }
+            for (index, interface) in self.interfaces.iter_mut().enumerate() {
+                if let Some(discovery) = &mut interface.nat64
+                    && discovery.take_due_lookup(Instant::now())
+                {
+                    let (source, lookup) =
+                        (discovery.source, find_prefix(interface.source.clone()));
+                    prefix_lookups.spawn(async move { Some((index, source, lookup.await?)) });
+                }
             }
             // Some failures end without a notification, such as a lack of file descriptors.
             let has_failure = self.interfaces.iter().any(Interface::needs_retry);
@@ -105,6 +117,15 @@ impl Monitor {
                     true
                 }
                 () = custom_changes.notified() => true,
+                Some(result) = prefix_lookups.join_next() => {
+                    if let Ok(Some((index, source, prefix))) = result
+                        && let Some(discovery) = &mut self.interfaces[index].nat64
+                        && discovery.source == source
+                    {
+                        discovery.prefix = Some(prefix);
+                    }
+                    true
+                }
                 _ = gateways.changed() => true,
                 _ = ticks.tick() => self.search_ports(&worker) || has_failure,
             };
@@ -119,13 +140,23 @@ impl Monitor {
         for (id, interface) in (0..).map(InterfaceId).zip(&mut self.interfaces) {
             let own = links.iter().filter(|link| link.route.interface == id);
             let has_failed = !own.clone().any(is_in_use);
-            let delay = match own.clone().any(|link| link.backup) && links.iter().any(is_in_use) {
+            let is_backup = own.clone().any(|link| link.backup);
+            let delay = match is_backup && links.iter().any(is_in_use) {
                 true => IDLE_BACKUP_PORT_SEARCH_DELAY,
                 false => PORT_SEARCH_DELAY,
             };
-            let silent = own.filter(|link| has_failed && !is_working(link));
-            let silent: Vec<_> = silent.map(|link| link.route.remote).collect();
-            has_new_port |= interface.search_port(&silent, delay);
+            let silence = match has_failed {
+                true => Silence::Link(
+                    own.filter(|link| !is_working(link))
+                        .map(|link| link.route.remote)
+                        .collect(),
+                ),
+                false => Silence::Gateways(interface.socket.list_unanswered(Instant::now(), delay)),
+            };
+            // Working links change their ports at different times, so that one always carries the feed.
+            if has_failed || !has_new_port {
+                has_new_port |= interface.search_port(&silence, delay);
+            }
         }
         has_new_port
     }

@@ -2,6 +2,7 @@
 //! Needs root, and the commands `ip`, `nft` and `conntrack`.
 
 mod lookups;
+mod translation;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};

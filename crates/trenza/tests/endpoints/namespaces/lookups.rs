@@ -29,7 +29,7 @@ fn build_reply(query: &[u8], address: Ipv4Addr) -> Vec<u8> {
     reply.build_bytes_vec().unwrap()
 }
 
-fn serve_queries(socket: &UdpSocket, get_reply: impl Fn(&[u8]) -> Vec<u8>) {
+pub(super) fn serve_queries(socket: &UdpSocket, get_reply: impl Fn(&[u8]) -> Vec<u8>) {
     let mut buffer = [0; 512];
     while let Ok((length, source)) = socket.recv_from(&mut buffer) {
         (socket.send_to(&get_reply(&buffer[..length]), source)).unwrap();
@@ -46,8 +46,12 @@ fn answer_queries(socket: &UdpSocket, address: Ipv4Addr, delay: Duration) {
 
 /// Gives this thread, and those that it starts, a resolv.conf that names the gateway's host.
 fn set_name_server(directory: &tempfile::TempDir) {
+    set_resolver_config(directory, "nameserver 192.0.2.2\noptions timeout:3\n");
+}
+
+pub(super) fn set_resolver_config(directory: &tempfile::TempDir, text: &str) {
     let path = directory.path().join("resolv.conf");
-    std::fs::write(&path, "nameserver 192.0.2.2\noptions timeout:3\n").unwrap();
+    std::fs::write(&path, text).unwrap();
     unshare(CloneFlags::CLONE_NEWNS).unwrap();
     let script = "mount --make-rprivate /; mount --bind \"$0\" /etc/resolv.conf";
     let status = Command::new("sh").args(["-ec", script]).arg(path).status();
