@@ -13,7 +13,8 @@ pub struct ControlStream {
 
 impl ControlStream {
     /// Sends this process's capabilities on `stream`, whose request has been written or read.
-    pub async fn start(stream: Stream) -> Result<Self> {
+    pub async fn start(mut stream: Stream) -> Result<Self> {
+        stream.send.mark_idle();
         let decoder = Decoder::default();
         let mut control = Self { stream, decoder };
         let capabilities = [Capability::ServiceStates].into();

@@ -147,6 +147,13 @@ impl SendStream {
             .update(|connection, _| connection.set_stream_class(self.id, class));
     }
 
+    /// Marks a stream that stays open with little or no data. Unlike a transfer, it keeps no backup
+    /// link off standby.
+    pub fn mark_idle(&mut self) {
+        self.connection
+            .update(|connection, _| connection.mark_stream_idle(self.id));
+    }
+
     /// Resets the stream with `reset_code` unless all of it is acknowledged by `deadline`.
     pub fn set_deadline(&mut self, deadline: Instant, reset_code: u64) {
         let deadline = self.connection.0.worker.convert_instant(deadline);
