@@ -57,6 +57,9 @@ struct LinkRecord {
     /// The transport's total at the latest sample, and the recent samples at which it had risen.
     failure_count: u64,
     failure_times: VecDeque<Instant>,
+    /// It lasts until the link has neither a long RTT nor a recent failure, because a slow link
+    /// alternates between the two signs.
+    weakness: Option<String>,
 }
 
 impl LinkRecord {
@@ -68,6 +71,13 @@ impl LinkRecord {
         if std::mem::replace(&mut self.failure_count, link.failure_count) < link.failure_count {
             self.failure_times.push_back(now);
         }
+        let has_recovered = self.slow_time.is_none() && self.failure_times.is_empty();
+        let previous = self.weakness.take().filter(|_| !has_recovered);
+        self.weakness = self.detect_weakness(now, link).or(previous);
+        self.weakness.clone()
+    }
+
+    fn detect_weakness(&self, now: Instant, link: &LinkStatus) -> Option<String> {
         if self
             .slow_time
             .is_some_and(|time| now - time >= SLOW_LINK_DELAY)
@@ -294,14 +304,21 @@ mod tests {
             (0, 700.0, 0, None),
             (10, 2800.0, 0, None),
             (13, 2800.0, 1, Some("slow, with an RTT of 2.8 s")),
-            (14, 60.0, 2, None),
+            (14, 60.0, 2, Some("slow, with an RTT of 2.8 s")),
             (
                 16,
                 60.0,
                 3,
                 Some("slow or unstable, with 3 failures in 15 s"),
             ),
-            (28, 60.0, 0, None),
+            (
+                29,
+                1600.0,
+                3,
+                Some("slow or unstable, with 3 failures in 15 s"),
+            ),
+            (31, 60.0, 3, None),
+            (32, 60.0, 4, None),
         ] {
             let link = LinkStatus {
                 rtt_ms,
