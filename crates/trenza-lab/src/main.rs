@@ -146,7 +146,7 @@ fn main() -> Result<ExitCode> {
 fn run_scenario(arguments: &RunArguments) -> Result<bool> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     scenario.seed = arguments.seed.unwrap_or(scenario.seed);
-    scenario.backend_node_count = arguments.node_count.unwrap_or(scenario.backend_node_count);
+    scenario.set_node_count(arguments.node_count.unwrap_or(scenario.backend_node_count));
     let mut plan = Plan::new(
         scenario,
         arguments.scale,

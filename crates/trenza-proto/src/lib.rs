@@ -42,6 +42,7 @@ mod recovery;
 pub mod resumable;
 mod route;
 mod scheduler;
+mod site;
 mod stall;
 mod stats;
 mod stream;
@@ -57,8 +58,8 @@ pub use connection::ConnectionRef;
 pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
 pub use endpoint::{
-    ClientConfig, Endpoint, InterfaceConfig, InterfaceTraffic, NodeUsage, ServerConfig,
-    ServerLimits, WorkerMessage,
+    ClientConfig, Endpoint, GatewayRecord, InterfaceConfig, InterfaceTraffic, NodeUsage,
+    ServerConfig, ServerLimits, WorkerMessage,
 };
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};
@@ -71,6 +72,7 @@ pub use link::LinkHealth;
 pub use overload::{InputQueue, InputSample};
 pub use qlog::QlogSink;
 pub use route::{Families, FourTuple, Transmit};
+pub use site::{InvalidSite, Site};
 pub use stall::compute_recovery_bound;
 pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats, RealtimeStatus};
 pub use stream::{ReadError, StreamEvent, WriteError};

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use trenza_proto::tls::{ALPN, PeerRoles};
 
-use crate::{ClassSet, CredentialSource, CustomLink, EndpointError, ServerLimits, TransportConfig};
+use crate::{
+    ClassSet, CredentialSource, CustomLink, EndpointError, ServerLimits, Site, TransportConfig,
+};
 
 /// What a link sends from.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -63,7 +65,8 @@ pub struct ClientConfig {
     /// The links, whose indexes are the [`InterfaceId`](crate::InterfaceId)s. By default one, of
     /// [`LinkSource::Any`].
     pub links: Vec<LinkConfig>,
-    /// Holds the secret with which a restarted client resets its old connections at once.
+    /// Holds the secret with which a restarted client resets its old connections at once, and what it has
+    /// learnt about the gateways.
     pub state_directory: Option<PathBuf>,
     /// Limits and timeouts of each connection.
     pub transport: TransportConfig,
@@ -118,6 +121,8 @@ pub struct ServerConfig {
     pub alpn_protocol: Vec<u8>,
     /// Names this node in connection IDs; each node of a cluster has its own.
     pub node_id: u16,
+    /// The data centre, which clients learn in the handshake. They keep their standby in another one.
+    pub site: Option<Site>,
     /// Holds the secret with which a restarted server resets its old connections at once.
     pub state_directory: Option<PathBuf>,
     /// Number of threads, from 1 to 256. By default one for each core.
@@ -167,6 +172,7 @@ impl ServerConfig {
             roles: PeerRoles::default(),
             alpn_protocol: ALPN.to_vec(),
             node_id: 0,
+            site: None,
             state_directory: None,
             worker_count: core_count.min(MAX_WORKER_COUNT),
             transport: TransportConfig::default(),

@@ -223,6 +223,11 @@ impl Connection {
         self.inspect(|connection, _| connection.gateway())
     }
 
+    /// On a client, the server's [site](crate::ServerConfig::site), while the connection is open.
+    pub fn peer_site(&self) -> Option<crate::Site> {
+        self.inspect(|connection, _| connection.peer_site())
+    }
+
     /// Whether the client keeps the connection as its [standby](crate::Endpoint::standby).
     pub fn is_standby(&self) -> bool {
         self.inspect(|connection, _| connection.is_standby())

@@ -24,6 +24,7 @@ mod endpoint;
 mod error;
 mod events;
 mod file_thread;
+mod gateway_records;
 mod installation;
 pub mod io;
 mod network;
@@ -62,9 +63,9 @@ pub use trenza_proto::pki;
 pub use trenza_proto::tls::{Credentials, PeerRoles, PeerVerifier};
 pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
-    ErrorCode, FourTuple, GatewayId, InterfaceId, InterfaceTraffic, LinkHealth, LinkStats,
-    PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
-    SendDatagramError, ServerLimits, StreamId, TransportConfig, TransportError, WriteError,
+    ErrorCode, FourTuple, GatewayId, InterfaceId, InterfaceTraffic, InvalidSite, LinkHealth,
+    LinkStats, PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
+    SendDatagramError, ServerLimits, Site, StreamId, TransportConfig, TransportError, WriteError,
 };
 pub use worker::{Suspension, SuspensionError};
 

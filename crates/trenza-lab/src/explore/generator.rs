@@ -204,6 +204,7 @@ impl Generator {
             node_limit: None,
             hedging: None,
             backend_node_count: node_count,
+            node_sites: None,
             link_profiles,
             traffic_profiles,
             vehicle_groups: vec![group],

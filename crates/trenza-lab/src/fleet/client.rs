@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use rand::RngExt;
 use trenza_proto::{
-    Class, ClassSet, ClientConfig, ConnectionHandle, DialId, Endpoint, Instant, InterfaceConfig,
-    rank_gateways,
+    Class, ClassSet, ClientConfig, ConnectionHandle, DialId, Endpoint, GatewayRecord, Instant,
+    InterfaceConfig, rank_gateways,
 };
 
 use super::{Backend, GATEWAY_NAME, get_vehicle_name};
@@ -23,6 +23,7 @@ const REDIAL_DELAY: Time = 100 * MILLISECOND;
 pub struct Settings {
     pub tls: rustls::ClientConfig,
     pub vehicle: usize,
+    pub gateway_records: Vec<GatewayRecord>,
 }
 
 /// The secret of `vehicle`, which outlives its crashes.
@@ -97,8 +98,10 @@ impl Client {
         let seed = plan
             .create_generator(Concern::VehicleEndpoint, [vehicle, uptime + 1])
             .random();
+        let mut endpoint = Endpoint::new_client(config, seed);
+        endpoint.restore_gateway_records(settings.gateway_records.clone());
         let mut client = Self {
-            host: Host::new(plan, Endpoint::new_client(config, seed), seed),
+            host: Host::new(plan, endpoint, seed),
             ranking,
             connections: Vec::new(),
             dial_timers: Timers::default(),

@@ -138,9 +138,15 @@ impl<'a> Fleet<'a> {
             )?;
             let links = plan.plan_links(vehicle);
             fleet.edges.push(Edge::new(plan, vehicle, &links));
-            fleet
-                .vehicles
-                .push(Vehicle::new(plan, Settings { tls, vehicle }, links));
+            fleet.vehicles.push(Vehicle::new(
+                plan,
+                Settings {
+                    tls,
+                    vehicle,
+                    gateway_records: Vec::new(),
+                },
+                links,
+            ));
             fleet.timers.set(position, 0);
         }
         Ok(fleet)

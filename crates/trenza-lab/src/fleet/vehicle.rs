@@ -386,6 +386,7 @@ impl Vehicle {
         let uptimes = &context.plan.vehicles[self.settings.vehicle].uptimes;
         if let Some(client) = self.client.take() {
             self.past_stats += client.host.stats();
+            self.settings.gateway_records = client.host.endpoint.list_gateway_records();
             tracing::info!("crashed");
             self.uptime += 1;
             self.next_transition = uptimes

@@ -178,6 +178,7 @@ pub fn run_node() -> Result<()> {
     let node = Node::new(plan, &settings.get_events_path())?;
     let endpoint = node.start_endpoint(ServerConfig {
         node_id: settings.index,
+        site: settings.scenario.get_node_site(settings.index.into()),
         state_directory: Some(settings.directory.join(format!("node-{}", settings.index))),
         worker_count: settings.worker_count,
         ticket_secret: Some(settings.ticket_secret),

@@ -14,6 +14,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use trenza_proto::Site;
 use trenza_proto::resumable::Hedging;
 
 pub use check::{Check, Level, Metric};
@@ -59,6 +60,8 @@ pub struct Scenario {
     pub hedging: Option<HedgingName>,
     /// Number of backend nodes.
     pub backend_node_count: u16,
+    /// The site of each node, in order. Vehicles are not told.
+    pub node_sites: Option<Vec<String>>,
     /// Link profiles by name.
     pub link_profiles: BTreeMap<String, LinkProfile>,
     /// Traffic profiles by name.
@@ -175,6 +178,21 @@ impl Scenario {
             .collect()
     }
 
+    /// The site of the node at `index`.
+    pub fn get_node_site(&self, index: usize) -> Option<Site> {
+        self.node_sites.as_ref()?.get(index)?.parse().ok()
+    }
+
+    /// Replaces `backend_node_count`. Each site keeps its share of the nodes.
+    pub fn set_node_count(&mut self, count: u16) {
+        self.backend_node_count = count;
+        if let Some(sites) = self.node_sites.as_mut().filter(|sites| !sites.is_empty()) {
+            let count = usize::from(count);
+            let indices = (0..count).map(|index| index * sites.len() / count);
+            *sites = indices.map(|index| sites[index].clone()).collect();
+        }
+    }
+
     /// Checks every range and every reference by name.
     pub fn validate(&self) -> Result<()> {
         check_range("schema_version", self.schema_version, 1..=1)?;
@@ -183,6 +201,17 @@ impl Scenario {
         let remaining_s = self.duration_s - self.warmup_s;
         check_range("drain_s", self.drain_s, 0.0..=remaining_s)?;
         check_range("backend_node_count", self.backend_node_count, 1..=64)?;
+        if let Some(sites) = &self.node_sites {
+            ensure!(
+                sites.len() == usize::from(self.backend_node_count),
+                "node_sites has {} entries, expected backend_node_count = {}",
+                sites.len(),
+                self.backend_node_count
+            );
+            for site in sites {
+                site.parse::<Site>().context("in node_sites")?;
+            }
+        }
         let packet_rate = self.node_limit.map(|limit| limit.packets_per_s);
         check_range("node_limit.packets_per_s", packet_rate, 1..=1 << 29)?;
         let window = self.stream_receive_window_bytes;

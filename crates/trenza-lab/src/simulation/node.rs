@@ -55,6 +55,7 @@ impl Node {
     pub fn new(plan: &Plan, index: usize, address: SocketAddr, tls: Arc<ServerTls>) -> Self {
         let secret = draw_secret(plan, index, 0);
         let mut config = ServerConfig::new(tls, index as u16, secret, 1, UNIX_TIME_AT_START);
+        config.site = plan.scenario.get_node_site(index);
         config.transport = plan.build_transport_config().into();
         Self {
             index,

@@ -335,6 +335,12 @@ impl ConnectionRef<'_> {
         self.context.links.peers.get(peer)?.entry_index
     }
 
+    /// Client: the server's [site](crate::ServerConfig::site), while the connection is open.
+    pub fn peer_site(&self) -> Option<crate::Site> {
+        let (peer, _) = self.connection.registration.peer?;
+        self.context.links.peers.get(peer)?.site.clone()
+    }
+
     /// Client: the node at the other end.
     pub fn gateway(&self) -> Option<crate::GatewayId> {
         self.connection.registration.gateway

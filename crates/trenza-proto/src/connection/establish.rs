@@ -30,6 +30,11 @@ impl Connection {
         self.tls.as_ref()?.session.find_confirmed_time()
     }
 
+    /// The site that the server has named in its handshake, while the TLS session is kept.
+    pub(crate) fn find_stated_site(&self) -> Option<crate::Site> {
+        self.tls.as_ref()?.session.peer_parameters().ok()??.site
+    }
+
     /// Puts path 0 on its link, which the handshake has validated and measured.
     pub(super) fn attach_first_path(&mut self, context: &mut EndpointContext) {
         if let Some(handshake) = &self.handshake {

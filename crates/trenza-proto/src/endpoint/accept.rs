@@ -197,11 +197,9 @@ impl Server {
             sequence: 0,
         };
         ids.local = context.codec.encode(local);
-        let session = TlsSession::new_server(
-            self.tls.clone(),
-            &Connection::build_parameters(context, &ids),
-        )
-        .ok()?;
+        let mut parameters = Connection::build_parameters(context, &ids);
+        parameters.site = self.config.site.clone();
+        let session = TlsSession::new_server(self.tls.clone(), &parameters).ok()?;
         let mut handshake = Handshake::new(context.now, Side::Server, route, ids, None);
         if is_validated {
             handshake.mark_address_validated();

@@ -341,7 +341,7 @@ impl Endpoint {
                 (client.directory).set_entries(gateways, |id| !peers.get_members(id).is_empty());
             client.apply_directory(core, added);
             if client.directory.primary().is_some() {
-                client.rebalancing = Rebalancing::after_reconfiguration(core);
+                client.rebalancing.restart_after_reconfiguration(core);
             }
             client.standby.reset_backoff();
             client.request_moves(core);

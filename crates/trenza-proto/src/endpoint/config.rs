@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustls::pki_types::ServerName;
 
 use crate::tls::ServerTls;
-use crate::{ClassSet, Steering, TransportConfig};
+use crate::{ClassSet, Site, Steering, TransportConfig};
 
 /// What a client's interface may be used for.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -109,6 +109,8 @@ pub struct ServerConfig {
     pub transport: Arc<TransportConfig>,
     /// The QUIC-LB server ID.
     pub node_id: u16,
+    /// Clients keep their standby connection in another site than their other connections.
+    pub site: Option<Site>,
     /// Keys stateless resets, tokens and steering. It belongs to one node, and survives its restarts.
     pub secret: [u8; 32],
     /// The QUIC-LB key shared with a load balancer. Without one, a key is derived from `secret`.
@@ -137,6 +139,7 @@ impl ServerConfig {
             tls,
             transport: Arc::default(),
             node_id,
+            site: None,
             secret,
             load_balancer_key: None,
             worker_count,

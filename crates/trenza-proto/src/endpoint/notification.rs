@@ -1,15 +1,16 @@
 //! Telling a gateway that its connections from this client have ended, by connecting to it once.
 //!
 //! They would otherwise stay open until their idle timeout, since silence closes nothing. That concerns
-//! the connections of an earlier process, on any gateway, and those that the client has abandoned on
+//! the connections of an earlier process, on the gateways that it may have used, and those that the client has abandoned on
 //! a gateway that it could not reach. In both cases the new connection names a new instance, and the
 //! gateway fails the connections that no longer answer.
 
 use std::time::Duration;
 
-use super::Core;
 use super::client::Client;
 use super::dial::{Purpose, Targets};
+use super::directory::Gateways;
+use super::{Core, Endpoint, GatewayRecord, Role};
 use crate::link::{BASE_MTU, PeerId};
 use crate::{Class, ConnectionHandle, FourTuple, Instant, InterfaceId};
 
@@ -45,6 +46,10 @@ impl Notification {
         }
     }
 
+    fn is_for_start(&self) -> bool {
+        self.has_backoff && !self.needs_handshake
+    }
+
     /// `interface` has a new address, from which the packets' IDs must not be used (RFC 9000 section 9.5).
     pub(super) fn remove_close_packets(&mut self, interface: InterfaceId) {
         self.close_packets
@@ -71,6 +76,7 @@ impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_notifications(&mut self, core: &mut Core) -> Instant {
         self.share_abandonment_counts(core);
+        self.record_uses(core);
         let (now, is_online) = (
             core.context.now,
             self.find_answering_primary(core).is_some(),
@@ -80,6 +86,9 @@ impl Client {
             let Some(notification) = &mut gateway.notification else {
                 continue;
             };
+            if notification.is_for_start() && !self.directory.may_have_served_predecessor(id) {
+                continue;
+            }
             // A connection that exists for another reason names the instance too.
             if !is_online || (core.has_established_member(id) && !notification.needs_handshake) {
                 notification.next_time = None;
@@ -111,15 +120,28 @@ impl Client {
         deadline
     }
 
+    /// Marks the gateways that the next process must notify if this one crashes.
+    fn record_uses(&mut self, core: &Core) {
+        let used = Gateways::from_iter(self.directory.list_ids().filter(|id| {
+            let is_owed = self.gateways[*id]
+                .notification
+                .as_ref()
+                .is_some_and(|notification| {
+                    !notification.is_for_start() || self.directory.has_served_predecessor(*id)
+                });
+            let mut members = core.list_members(*id);
+            is_owed || members.any(|each| each.registration.is_held || each.registration.is_standby)
+        }));
+        (self.directory).record_uses(core.context.now, &used, core.context.config.idle_timeout);
+    }
+
     /// Makes each address of a node name the instance that its live connections have named. Another
     /// instance would give those a second to answer.
     fn share_abandonment_counts(&self, core: &mut Core) {
         for gateway in self.directory.list_ids() {
             let get_count = |id| Some(core.context.links.peers.get(id)?.abandonment_count);
-            let alias = self.directory.list_ids().find(|other| {
-                self.directory.is_same_node(gateway, *other)
-                    && get_count(*other) != get_count(gateway)
-                    && core.has_established_member(*other)
+            let alias = self.directory.list_alias_ids(gateway).find(|other| {
+                get_count(*other) != get_count(gateway) && core.has_established_member(*other)
             });
             if let Some(count) = alias.and_then(get_count)
                 && !core.has_established_member(gateway)
@@ -141,8 +163,7 @@ impl Client {
         if abandoned.is_empty() {
             return;
         }
-        let aliases = (self.directory.list_ids())
-            .filter(|other| self.directory.is_same_node(gateway, *other));
+        let aliases = self.directory.list_alias_ids(gateway);
         if !aliases
             .clone()
             .any(|alias| core.has_established_member(alias))
@@ -208,5 +229,31 @@ impl Client {
         notification.send_close_packets(core, |route| {
             !has_regular_link || !self.config.interfaces[usize::from(route.interface.0)].backup
         });
+    }
+}
+
+impl Endpoint {
+    /// Client: takes over the [records](Self::list_gateway_records) of an earlier process. Call it before
+    /// the first dial. Without them, only the four best gateways are told that the process has ended.
+    pub fn restore_gateway_records(&mut self, records: Vec<GatewayRecord>) {
+        if let Role::Client(client) = &mut self.role {
+            (client.directory.history).restore_records(self.core.context.now, records);
+        }
+    }
+
+    /// Client: what the next process should know about the gateways.
+    pub fn list_gateway_records(&self) -> Vec<GatewayRecord> {
+        match &self.role {
+            Role::Client(client) => client.directory.history.list_records(),
+            Role::Server(_) => Vec::new(),
+        }
+    }
+
+    /// Client: whether the [records](Self::list_gateway_records) have changed since the previous call.
+    pub fn take_gateway_record_change(&mut self) -> bool {
+        match &mut self.role {
+            Role::Client(client) => client.directory.history.take_change(),
+            Role::Server(_) => false,
+        }
     }
 }

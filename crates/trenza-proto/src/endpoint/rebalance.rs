@@ -1,20 +1,29 @@
-//! Returning to a better-ranked gateway, which would otherwise stay empty after its restart.
+//! Placing the primary and the standby.
 //!
-//! The standby connection moves there first. If the gateway then reports no overload, it becomes the
-//! primary. The client closes nothing: it asks the application to replace each movable connection.
+//! Invariant: the primary tends to the best-ranked gateway that answers, and the standby to the best one
+//! in another site. No step towards that moves a standby from another site into the primary's.
+//!
+//! A better gateway first gets the standby connection, or a trial connection if it is in the primary's
+//! site. If it then reports no overload, it becomes the primary. The client closes nothing: it asks the
+//! application to replace each movable connection.
+
+mod separation;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
 
+use self::separation::SharedSite;
 use super::Core;
 use super::client::Client;
+use super::dial::{Purpose, Targets};
 use super::directory::Gateways;
-use super::standby::STANDBY_DIAL_DURATION;
 use crate::link::PeerId;
-use crate::{ConnectionHandle, Instant};
+use crate::{Class, ConnectionHandle, Instant};
 
+const DIAL_DURATION: Duration = Duration::from_secs(3);
+const HANDOVER_DURATION: Duration = Duration::from_secs(1);
 /// The interval between two attempts. It is randomized, so that the clients do not all return at once.
 const ATTEMPT_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(40);
 /// Before the first attempt after the list of gateways has changed.
@@ -26,24 +35,42 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const CONFIRMATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Default)]
-pub(super) enum Rebalancing {
+enum Phase {
     /// The primary and the standby are the best gateways.
     #[default]
     Idle,
-    /// At this time, the standby connection tries the better gateways.
+    /// At this time, the better gateways are dialled.
     Waiting(Instant),
-    /// At this time, the standby's gateway may become the primary.
+    /// At this time, the trial's or the standby's gateway may become the primary.
     Deciding(Instant),
     /// It has been probed at this time, since an idle standby's failure stays unnoticed for seconds.
     Confirming(Instant),
 }
 
+#[derive(Default)]
+pub(super) struct Rebalancing {
+    phase: Phase,
+    /// A connection to a better gateway in the primary's site, until the decision.
+    trial: Option<(ConnectionHandle, PeerId)>,
+    shared_site: Option<SharedSite>,
+    /// Until then, the application may still ask for the standby that has replaced the one it holds.
+    handover_end: Option<Instant>,
+}
+
 impl Rebalancing {
-    pub(super) fn after_reconfiguration(core: &mut Core) -> Self {
-        Self::Waiting(core.context.now + core.context.rng.random_range(RECONFIGURATION_DELAY))
+    pub(super) fn restart_after_reconfiguration(&mut self, core: &mut Core) {
+        let delay = core.context.rng.random_range(RECONFIGURATION_DELAY);
+        self.phase = Phase::Waiting(core.context.now + delay);
     }
 
-    pub(super) fn is_deciding(self) -> bool {
+    /// Whether the standby connection must stay although the application does not hold it.
+    pub(super) fn is_deciding(&self) -> bool {
+        self.phase.has_candidate() || self.handover_end.is_some()
+    }
+}
+
+impl Phase {
+    fn has_candidate(self) -> bool {
         matches!(self, Self::Deciding(_) | Self::Confirming(_))
     }
 }
@@ -69,68 +96,154 @@ fn confirm_gateway(core: &mut Core, gateway: PeerId, start: Instant) -> bool {
 impl Client {
     /// Returns when it is next needed.
     pub(super) fn advance_rebalancing(&mut self, core: &mut Core) -> Instant {
-        let now = core.context.now;
         let primary = self.directory.primary();
-        let Some(primary) = primary.filter(|primary| core.has_established_member(*primary)) else {
-            self.rebalancing = Rebalancing::Idle;
-            return Instant::NEVER;
+        let deadline = match primary.filter(|primary| core.has_established_member(*primary)) {
+            Some(primary) => {
+                (self.advance_separation(core, primary)).min(self.advance_phase(core, primary))
+            }
+            None => {
+                self.rebalancing.phase = Phase::Idle;
+                Instant::NEVER
+            }
         };
-        match self.rebalancing {
-            Rebalancing::Waiting(time) | Rebalancing::Deciding(time) if time > now => return time,
-            Rebalancing::Idle if self.is_balanced(primary) => return Instant::NEVER,
-            Rebalancing::Idle => {
-                let delay = core.context.rng.random_range(ATTEMPT_INTERVAL);
-                self.rebalancing = Rebalancing::Waiting(now + delay);
-            }
-            Rebalancing::Waiting(_) => {
-                self.dial_standby(now, self.list_better_gateways(core, primary));
-                self.rebalancing = Rebalancing::Deciding(now + STANDBY_DIAL_DURATION);
-            }
-            Rebalancing::Deciding(_) => self.rebalancing = Rebalancing::Confirming(now),
-            Rebalancing::Confirming(start) => {
-                if let Some(standby) = self.standby.gateway()
-                    && now - start < CONFIRMATION_TIMEOUT
-                    && self.directory.get_rank(standby) < self.directory.get_rank(primary)
-                    && !self.directory.is_avoided(now, standby)
-                    && core.has_regular_link(standby)
-                    && self.can_replace_gateway(core, primary, standby)
-                    && has_headroom(core, standby)
-                    && has_movable_connections(core)
-                {
-                    if !confirm_gateway(core, standby, start) {
-                        return now + CONFIRMATION_CHECK_INTERVAL;
-                    }
-                    self.change_primary(core, standby);
-                }
-                self.rebalancing = Rebalancing::Idle;
-            }
+        if !self.rebalancing.phase.has_candidate() {
+            self.end_trial(core);
         }
-        self.advance_rebalancing(core)
+        let handover_end = &mut self.rebalancing.handover_end;
+        handover_end.take_if(|end| *end <= core.context.now);
+        deadline.min(handover_end.unwrap_or(Instant::NEVER))
     }
 
-    /// Whether no other node ranks before the primary, or between it and the standby.
+    fn advance_phase(&mut self, core: &mut Core, primary: PeerId) -> Instant {
+        let now = core.context.now;
+        self.rebalancing.phase = match self.rebalancing.phase {
+            Phase::Waiting(time) | Phase::Deciding(time) if time > now => return time,
+            Phase::Idle if self.is_balanced(primary) => return Instant::NEVER,
+            Phase::Idle => Phase::Waiting(now + core.context.rng.random_range(ATTEMPT_INTERVAL)),
+            Phase::Waiting(_) => {
+                self.dial_for_placement(now, self.list_better_gateways(core, primary));
+                Phase::Deciding(now + DIAL_DURATION)
+            }
+            Phase::Deciding(_) => Phase::Confirming(now),
+            Phase::Confirming(start) => {
+                let trial = self.rebalancing.trial.map(|(_, gateway)| gateway);
+                let successor = (trial.into_iter().chain(self.standby.gateway()))
+                    .find(|gateway| self.may_promote(core, primary, *gateway));
+                if let Some(successor) = successor.filter(|_| now - start < CONFIRMATION_TIMEOUT) {
+                    if !confirm_gateway(core, successor, start) {
+                        return now + CONFIRMATION_CHECK_INTERVAL;
+                    }
+                    self.change_primary(core, successor);
+                    self.rebalancing.phase = Phase::Idle;
+                    return now;
+                }
+                Phase::Idle
+            }
+        };
+        self.advance_phase(core, primary)
+    }
+
+    fn may_promote(&self, core: &Core, primary: PeerId, gateway: PeerId) -> bool {
+        self.directory.get_rank(gateway) < self.directory.get_rank(primary)
+            && !self.directory.is_avoided(core.context.now, gateway)
+            && core.has_regular_link(gateway)
+            && self.can_replace_gateway(core, primary, gateway)
+            && has_headroom(core, gateway)
+            && has_movable_connections(core)
+    }
+
+    fn dial_for_placement(&mut self, now: Instant, gateways: Gateways) {
+        if !gateways.is_empty() {
+            let (end, targets) = (now + DIAL_DURATION, Targets::Only(gateways));
+            (self.dials).add(Class::Realtime, end, Purpose::Placement, targets);
+        }
+    }
+
+    /// Gives a role to the result of a placement dial, whose handshake has named the site of `gateway`.
+    pub(super) fn place_connection(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) {
+        self.rebalancing.handover_end = Some(core.context.now + HANDOVER_DURATION);
+        let directory = &self.directory;
+        let is_in_site = |other: &PeerId| directory.is_same_site(*other, gateway);
+        let is_worse = |other: PeerId| directory.get_rank(gateway) < directory.get_rank(other);
+        let Some(primary) = directory.primary().filter(is_in_site) else {
+            return self.install_standby(core, handle, gateway);
+        };
+        if let Some(period) = &mut self.rebalancing.shared_site {
+            period.record_handshake(core.context.now);
+        }
+        if is_worse(primary)
+            && self.rebalancing.phase.has_candidate()
+            && self.rebalancing.trial.is_none()
+        {
+            if let Some(connection) = core.connections.modify(handle) {
+                connection.registration.is_standby = true;
+            }
+            self.rebalancing.trial = Some((handle, gateway));
+        } else if (self.standby.gateway().filter(is_in_site)).is_some_and(is_worse) {
+            self.install_standby(core, handle, gateway);
+        } else {
+            self.temporary.add_notification(core.context.now, handle);
+        }
+    }
+
+    /// The trial connection to a promoted gateway serves the first `realtime` dial.
+    fn end_trial(&mut self, core: &mut Core) {
+        if let Some((handle, gateway)) = self.rebalancing.trial.take()
+            && let Some(connection) = core.connections.modify(handle)
+            && connection.is_established()
+        {
+            if self.directory.primary() == Some(gateway) {
+                connection.leave_standby();
+                self.temporary.add_spare(core.context.now, handle);
+            } else {
+                connection.close_by_application(&mut core.context, 0, "");
+            }
+        }
+    }
+
+    /// Whether `gateway` could only be the standby, and would bring that into the primary's site.
+    fn would_end_separation(&self, primary: PeerId, gateway: PeerId) -> bool {
+        let directory = &self.directory;
+        directory.is_same_site(primary, gateway)
+            && directory.get_rank(primary) < directory.get_rank(gateway)
+            && (self.standby.gateway()).is_some_and(|id| !directory.is_same_site(primary, id))
+    }
+
+    /// Whether no other node would be a better primary or standby.
     fn is_balanced(&self, primary: PeerId) -> bool {
         let get_rank = |gateway| self.directory.get_rank(gateway);
         let limit = get_rank(primary).max(get_rank(self.standby.gateway().unwrap_or(primary)));
-        (self.directory.list_ids())
-            .all(|gateway| self.directory.is_primary_node(gateway) || get_rank(gateway) >= limit)
+        self.directory.list_ids().all(|gateway| {
+            self.directory.is_primary_node(gateway)
+                || get_rank(gateway) >= limit
+                || self.would_end_separation(primary, gateway)
+        })
     }
 
-    /// The gateways to which the standby connection should move.
+    /// The gateways that would be a better primary or standby, best first.
     fn list_better_gateways(&self, core: &Core, primary: PeerId) -> Gateways {
-        let standby = self.standby.gateway();
+        let (standby, is_movable) = (self.standby.gateway(), has_movable_connections(core));
         let reference = match standby {
             _ if !core.has_regular_link(primary) => return Gateways::new(),
             Some(standby) if has_headroom(core, standby) => standby,
-            _ if has_movable_connections(core) => primary,
+            _ if is_movable => primary,
             _ => return Gateways::new(),
         };
         let directory = &self.directory;
-        let mut gateways = self.list_standby_candidates(core.context.now);
+        let mut gateways = directory.order_gateways(core.context.now, None);
         gateways.retain(|gateway| {
             directory.get_rank(*gateway) < directory.get_rank(reference)
+                && !directory.is_primary_node(*gateway)
                 && standby.is_none_or(|standby| !directory.is_same_node(standby, *gateway))
+                && !self.would_end_separation(primary, *gateway)
+                && (is_movable || !directory.is_same_site(primary, *gateway))
         });
+        gateways.sort_by_key(|gateway| directory.get_preference(core.context.now, *gateway));
         gateways
     }
 

@@ -47,6 +47,8 @@ pub(crate) struct Peer {
     pub(crate) links: SmallVec<[LinkId; 4]>,
     /// Client: the gateway's position in the configuration.
     pub(crate) entry_index: Option<usize>,
+    /// Client: the site that the gateway has named in its latest handshake.
+    pub(crate) site: Option<crate::Site>,
     /// Client: how often it has abandoned its connections. It names a new instance each time.
     pub(crate) abandonment_count: u64,
     /// Client: no regular link to the gateway works, while another gateway keeps answering.

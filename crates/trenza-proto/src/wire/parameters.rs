@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use super::{
     ConnectionId, MAX_STREAM_COUNT, MAX_VARINT, Reader, ResetToken, Writer, varint_length,
 };
-use crate::{ErrorCode, Side, TransportError};
+use crate::{ErrorCode, Side, Site, TransportError};
 
 const ORIGINAL_DESTINATION_CONNECTION_ID: u64 = 0x00;
 const STATELESS_RESET_TOKEN: u64 = 0x02;
@@ -21,6 +21,7 @@ const OVERLOAD_FRAME: u64 = 0x2a7e_5a06;
 const RESET_CHECK: u64 = 0x2a7e_5a07;
 const UNIX_TIME: u64 = 0x2a7e_5a20;
 const DATA_RESERVE: u64 = 0x2a7e_5a21;
+const SITE: u64 = 0x2a7e_5a22;
 const ADDRESS_DISCOVERY: u64 = 0x9f81_a176;
 const MIN_ACK_DELAY: u64 = 0xff04_de1b;
 
@@ -63,6 +64,8 @@ macro_rules! define_parameters {
             pub unix_time: Option<u64>,
             /// The bytes by which the sender lets its MAX_DATA limit be exceeded.
             pub data_reserve: Option<u64>,
+            /// The server's site.
+            pub site: Option<Site>,
         }
 
         impl Default for TransportParameters {
@@ -84,6 +87,7 @@ macro_rules! define_parameters {
                     reset_check: false,
                     unix_time: None,
                     data_reserve: None,
+                    site: None,
                 }
             }
         }
@@ -141,8 +145,8 @@ define_parameters! {
 impl TransportParameters {
     /// The content of the TLS extension.
     pub fn encode(&self) -> Vec<u8> {
-        // 17 integers of at most 17 bytes, and 7 other parameters of at most 22.
-        let mut buffer = [0; 17 * 17 + 7 * 22];
+        // 17 integers of at most 17 bytes, 7 other parameters of at most 22, and the site.
+        let mut buffer = [0; 17 * 17 + 7 * 22 + 5 + Site::MAX_LENGTH];
         let mut writer = Writer::new(&mut buffer);
         for (id, value) in self.list_integers() {
             if let Some(value) = value {
@@ -176,6 +180,10 @@ impl TransportParameters {
             (FLEET_EXTENSION, self.fleet_extension.then_some(empty)),
             (OVERLOAD_FRAME, self.overload_frame.then_some(empty)),
             (RESET_CHECK, self.reset_check.then_some(empty)),
+            (
+                SITE,
+                self.site.as_ref().map(|site| site.as_str().as_bytes()),
+            ),
         ] {
             if let Some(value) = value {
                 writer.put_fields(&[id, value.len() as u64], &[value]);
@@ -237,6 +245,12 @@ impl TransportParameters {
             FLEET_EXTENSION => self.fleet_extension = value.is_empty().then_some(true)?,
             OVERLOAD_FRAME => self.overload_frame = value.is_empty().then_some(true)?,
             RESET_CHECK => self.reset_check = value.is_empty().then_some(true)?,
+            // A name that this release cannot read costs only the choice of the standby, not the connection.
+            SITE => {
+                self.site = str::from_utf8(value)
+                    .ok()
+                    .and_then(|name| name.parse().ok())
+            }
             _ => self.set_integer(id, value)?,
         }
         Some(())

@@ -21,6 +21,7 @@ mod reset_checks;
 mod scheduling;
 mod scripted;
 mod shared_modem;
+mod sites;
 mod spoofing;
 mod stale_connections;
 mod stall_probes;

@@ -186,7 +186,7 @@ impl CredentialFiles {
 }
 
 /// Replaces the file `name` in `directory` atomically and durably.
-fn write_state_file(directory: &Path, name: &str, text: &str) -> io::Result<()> {
+pub(crate) fn write_state_file(directory: &Path, name: &str, text: &str) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
     file.write_all(text.as_bytes())?;
     file.as_file().sync_all()?;

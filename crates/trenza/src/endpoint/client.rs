@@ -11,6 +11,7 @@ use trenza_proto::{self as proto, InterfaceConfig};
 use super::{Endpoint, EndpointState, Role};
 use crate::config::check_transport;
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
+use crate::gateway_records::load_gateway_records;
 use crate::installation::register_process;
 use crate::network::{Monitor, Resolver, parse_gateways};
 use crate::secret::load_secret;
@@ -96,6 +97,9 @@ impl Endpoint {
 
         // Dropping the set ends its tasks.
         let mut tasks = JoinSet::new();
+        if let Some(directory) = config.state_directory {
+            tasks.spawn(load_gateway_records(worker.clone(), directory)?);
+        }
         tasks.spawn(monitor.run(worker));
         tasks.spawn(reloader.clone().run());
         tasks.spawn(resolver.run());

@@ -175,6 +175,7 @@ fn build_proto_config(
         SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
     );
     proto_config.transport = Arc::new(config.transport.clone());
+    proto_config.site = config.site.clone();
     proto_config.limits = config.limits;
     proto_config.load_balancer_key = config.load_balancer_key;
     Ok(proto_config)

@@ -53,6 +53,8 @@ pub(crate) struct State {
     pub endpoint: proto::Endpoint,
     /// On a client, the configured gateways, best first.
     pub gateways: Vec<GatewayEntry>,
+    /// On a client, notified when the endpoint's gateway records change.
+    pub gateway_record_changes: Arc<tokio::sync::Notify>,
     /// Indexed by [`ConnectionHandle::index`]; an entry exists while a [`Connection`] does.
     entries: Vec<Option<Entry>>,
     entry_count: usize,
@@ -91,6 +93,7 @@ impl Worker {
         let state = Mutex::new(State {
             endpoint,
             gateways: Vec::new(),
+            gateway_record_changes: Arc::default(),
             entries: Vec::new(),
             entry_count: 0,
             events: Vec::new(),
@@ -321,6 +324,9 @@ impl State {
             }
         }
         self.events = events;
+        if self.endpoint.take_gateway_record_change() {
+            self.gateway_record_changes.notify_one();
+        }
     }
 
     fn prefetch_entries(&self, events: &[Event]) {

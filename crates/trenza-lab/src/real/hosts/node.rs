@@ -71,6 +71,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let records = arguments.directory.locate_node_records(index);
     fs::create_dir_all(&records)?;
     let path = records.join(format!("{:016x}", rand::random::<u64>()));
+    let site = plan.scenario.get_node_site(index);
     let node = Node::new(plan, &path.with_extension("events"))?;
     node.clock.get_or_init(|| clock);
     let defaults = ServerConfig::new(
@@ -80,6 +81,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let default_state_directory = arguments.directory.path.join(format!("state-{index}"));
     let config = ServerConfig {
         node_id: arguments.index,
+        site,
         state_directory: Some(arguments.state_directory.unwrap_or(default_state_directory)),
         worker_count: arguments.workers.unwrap_or(defaults.worker_count),
         ticket_secret: Some(settings.ticket_secret),

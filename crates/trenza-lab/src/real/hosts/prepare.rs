@@ -55,7 +55,7 @@ pub struct Topology {
 pub fn prepare_run(arguments: PrepareArguments) -> Result<()> {
     let mut scenario = Scenario::load(&arguments.scenario)?;
     let (topology, programs) = (arguments.topology, &arguments.programs);
-    scenario.backend_node_count = topology.nodes.len().try_into()?;
+    scenario.set_node_count(topology.nodes.len().try_into()?);
     let trace_directory = arguments.trace_directory.as_deref();
     let mut plan = Plan::new(scenario, arguments.scale, trace_directory)?;
     programs.apply_to_plan(&mut plan);

@@ -99,9 +99,13 @@ impl Client {
             // The verdict on a silent gateway follows if this check fails.
             (Purpose::AddressCheck(_), _) if !has_answering_primary => FIRST_DIAL_TIMEOUT,
             // These dials are repeated for as long as their gateway is down.
-            (Purpose::Standby | Purpose::Notification | Purpose::AddressCheck(_), _) => {
-                LATER_DIAL_TIMEOUT
-            }
+            (
+                Purpose::Standby
+                | Purpose::Placement
+                | Purpose::Notification
+                | Purpose::AddressCheck(_),
+                _,
+            ) => LATER_DIAL_TIMEOUT,
             // The Initial packet may wait in the gateway's queue.
             (_, Some(rtt)) if class != Class::Realtime => rtt.smoothed() + PROGRESS_MARGIN,
             _ => Duration::ZERO,
@@ -147,11 +151,14 @@ impl Client {
             .connections
             .get(handle)
             .and_then(Connection::get_authenticated_chain);
+        let site = (core.connections.get(handle)).and_then(Connection::find_stated_site);
         let position = self.dials.find_by_attempt(handle);
         let peer = core.context.links.peers.get_mut(gateway);
         let (Some(position), Some(chain), Some(peer)) = (position, chain, peer) else {
             return;
         };
+        peer.site = site.clone();
+        self.directory.set_site(gateway, site);
         let known = &mut peer.identity;
         known.take_if(|identity| identity.certificates != chain);
         let identity = known
@@ -193,6 +200,7 @@ impl Client {
         }
         match dial.purpose {
             Purpose::Standby | Purpose::Search => self.install_standby(core, handle, gateway),
+            Purpose::Placement => self.place_connection(core, handle, gateway),
             Purpose::Notification | Purpose::AddressCheck(_) => {
                 self.temporary.add_notification(now, handle)
             }
@@ -202,7 +210,7 @@ impl Client {
             return;
         };
         match dial.purpose {
-            Purpose::Standby | Purpose::Search => {}
+            Purpose::Standby | Purpose::Placement | Purpose::Search => {}
             Purpose::Notification | Purpose::AddressCheck(_) => connection.keep_single_path(),
             Purpose::Application => {
                 connection.registration.is_held = true;

@@ -49,6 +49,8 @@ pub(super) enum Purpose {
     Application,
     /// Gets a standby connection while the primary gateway answers.
     Standby,
+    /// Looks for a better gateway than the primary or the standby.
+    Placement,
     /// Looks for any gateway while none answers.
     Search,
     /// Tells a gateway this client's instance.

@@ -50,7 +50,9 @@ impl Client {
             dial.may_try(now, &self.directory, *gateway)
                 && (!is_connected(*gateway) || self.search.includes_connected_gateways(now))
         });
-        if let (Purpose::Standby, Targets::Only(order)) = (dial.purpose, &dial.targets) {
+        if let (Purpose::Standby | Purpose::Placement, Targets::Only(order)) =
+            (dial.purpose, &dial.targets)
+        {
             gateways.sort_by_key(|gateway| order.iter().position(|other| other == gateway));
         }
         if dial.purpose == Purpose::Application
@@ -151,7 +153,7 @@ impl Client {
                 |attempt: &Attempt| attempt.gateway == request.gateway && attempt.follows_echo;
             if matches!(
                 dial.purpose,
-                Purpose::Application | Purpose::Search | Purpose::Standby
+                Purpose::Application | Purpose::Search | Purpose::Standby | Purpose::Placement
             ) && dial.may_try(now, &self.directory, request.gateway)
                 && dial.get_progress_deadline(core) <= now
                 && !dial.attempts.iter().any(is_retry)
@@ -212,7 +214,10 @@ impl Client {
         let links = &core.context.links;
         // A dial in the background takes the state of each interface from the primary gateway's link,
         // or from another gateway's if only that has a regular one.
-        let is_background = matches!(dial.purpose, Purpose::Standby | Purpose::Notification);
+        let is_background = matches!(
+            dial.purpose,
+            Purpose::Standby | Purpose::Placement | Purpose::Notification
+        );
         let mut connected = self
             .directory
             .primary()
@@ -230,7 +235,7 @@ impl Client {
             .list_interfaces()
             .filter(|(interface, policy)| match dial.purpose {
                 Purpose::Application => policy.classes.contains(dial.class),
-                Purpose::Standby | Purpose::Notification => {
+                Purpose::Standby | Purpose::Placement | Purpose::Notification => {
                     find_link(measured, *interface).is_none_or(Link::is_working)
                         && !(policy.backup && core.has_regular_link(measured))
                 }

@@ -2,23 +2,34 @@
 //!
 //! Each address is a candidate with a [`PeerId`] of its own, because the addresses of one name may be
 //! different nodes. Candidates are one node once authenticated connections to them have named the same
-//! instance.
+//! instance. A candidate's site is the one that it has named in its latest handshake.
 
+mod history;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
+pub use self::history::GatewayRecord;
+use self::history::History;
 use crate::link::PeerId;
-use crate::{Families, FourTuple, GatewayId, Instant, InterfaceId};
+use crate::{Families, FourTuple, GatewayId, Instant, InterfaceId, Site};
 
 /// How long a gateway that failed or is draining is dialled last. It restarts without connections, so the
 /// next failover should be able to choose it.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(5);
+
+/// An earlier process may have used this many of the best entries, and of each one's best addresses, without
+/// a record: its disk may be read-only, or have lost the write.
+const PRESUMED_USE_COUNT: usize = 4;
+
+/// Among up to this many addresses, any two may be one node.
+const MAX_GUESS_COUNT: usize = 6;
 
 /// The index of a configured gateway, and of an address within it. A lower rank is better.
 pub(super) type Rank = (usize, usize);
@@ -31,6 +42,8 @@ struct Candidate {
     /// `None` once the address has left the configuration.
     rank: Option<Rank>,
     node: GatewayId,
+    /// The other candidates of `node`.
+    aliases: SmallVec<[PeerId; 1]>,
     /// The process that answers at the address, and when it first did.
     instance: Option<(u64, Instant)>,
     /// The time of the latest handshake with the address on each interface.
@@ -57,6 +70,7 @@ pub(super) struct Directory {
     /// Where new connections go, and since when. Staying there lets them share links.
     primary: Option<(PeerId, Instant)>,
     node_count: u32,
+    pub(super) history: History,
 }
 
 impl Directory {
@@ -114,6 +128,7 @@ impl Directory {
                 address,
                 rank: Some(rank),
                 node: self.create_node(),
+                aliases: SmallVec::new(),
                 instance: None,
                 handshakes: SmallVec::new(),
                 avoid_until: Instant::ZERO,
@@ -127,7 +142,18 @@ impl Directory {
                 None => self.candidates.push(candidate),
             }
         }
+        self.update_aliases();
+        let candidates = &self.candidates;
+        (self.history)
+            .limit_records(|address| candidates.iter().any(|each| each.address == address));
         added
+    }
+
+    fn update_aliases(&mut self) {
+        for gateway in self.list_ids() {
+            let is_alias = |other: &PeerId| *other != gateway && self.is_same_node(*other, gateway);
+            self.candidates[gateway].aliases = self.list_ids().filter(is_alias).collect();
+        }
     }
 
     fn create_node(&mut self) -> GatewayId {
@@ -150,13 +176,12 @@ impl Directory {
     }
 
     /// The candidates of the node of `gateway`, itself first.
+    pub(super) fn list_alias_ids(&self, gateway: PeerId) -> impl Iterator<Item = PeerId> + Clone {
+        std::iter::once(gateway).chain(self.candidates[gateway].aliases.iter().copied())
+    }
+
     fn list_aliases(&self, gateway: PeerId) -> impl Iterator<Item = &Candidate> + Clone {
-        let others = self
-            .list_ids()
-            .filter(move |other| *other != gateway && self.is_same_node(*other, gateway));
-        std::iter::once(gateway)
-            .chain(others)
-            .map(|id| &self.candidates[id])
+        self.list_alias_ids(gateway).map(|id| &self.candidates[id])
     }
 
     pub(super) fn list_ids(&self) -> std::ops::Range<PeerId> {
@@ -191,6 +216,53 @@ impl Directory {
 
     pub(super) fn is_same_node(&self, left: PeerId, right: PeerId) -> bool {
         self.get_node(left) == self.get_node(right)
+    }
+
+    fn get_site(&self, gateway: PeerId) -> Option<&Site> {
+        self.history.get_site(self.candidates[gateway].address)
+    }
+
+    pub(super) fn set_site(&mut self, gateway: PeerId, site: Option<Site>) {
+        (self.history).set_site(self.candidates[gateway].address, site);
+    }
+
+    /// Whether both are known to be in one site. A gateway that names none shares it with no other.
+    pub(super) fn is_same_site(&self, left: PeerId, right: PeerId) -> bool {
+        (self.get_site(left)).is_some_and(|site| self.get_site(right) == Some(site))
+    }
+
+    /// The candidates that may be in another site than `gateway`, in the order of a dial.
+    pub(super) fn list_outside_site(&self, now: Instant, gateway: PeerId) -> Gateways {
+        let mut gateways = self.order_gateways(now, None);
+        let get_entry_index = |id: PeerId| self.candidates[id].rank.map(|(index, _)| index);
+        let inside = gateways
+            .iter()
+            .filter(|id| self.is_same_site(**id, gateway));
+        let inside_entries = Vec::from_iter(inside.map(|id| get_entry_index(*id)));
+        gateways.retain(|id| !self.is_same_site(*id, gateway) && !self.is_avoided(now, *id));
+        // The addresses of one name are more often in one site than those of two names.
+        gateways.sort_by_key(|id| {
+            self.get_site(*id).is_none() && inside_entries.contains(&get_entry_index(*id))
+        });
+        gateways
+    }
+
+    /// Marks `gateways` as used, and unmarks the others after `timeout`.
+    pub(super) fn record_uses(&mut self, now: Instant, gateways: &[PeerId], timeout: Duration) {
+        let addresses = gateways.iter().map(|id| self.candidates[*id].address);
+        (self.history).record_uses(now, &SmallVec::<[_; 4]>::from_iter(addresses), timeout);
+    }
+
+    /// Whether `gateway` may hold connections of an earlier process.
+    pub(super) fn may_have_served_predecessor(&self, gateway: PeerId) -> bool {
+        let rank = self.candidates[gateway].rank;
+        rank.is_some_and(|(entry, index)| entry.max(index) < PRESUMED_USE_COUNT)
+            || self.has_served_predecessor(gateway)
+    }
+
+    /// Whether an earlier process has recorded its use of `gateway`.
+    pub(super) fn has_served_predecessor(&self, gateway: PeerId) -> bool {
+        self.history.is_inherited(self.candidates[gateway].address)
     }
 
     /// The rank of the node's best address.
@@ -263,19 +335,38 @@ impl Directory {
         }
     }
 
-    /// The order in which a dial tries the candidates. `standby` is known to be alive.
+    /// Orders gateways by rank alone, with those that may be down last.
+    pub(super) fn get_preference(&self, now: Instant, gateway: PeerId) -> impl Ord + use<> {
+        let Candidate {
+            is_unanswered,
+            rank,
+            ..
+        } = self.candidates[gateway];
+        (self.is_avoided(now, gateway), is_unanswered, rank)
+    }
+
+    /// The order in which a dial tries the candidates. `standby` is known to be alive. The others take
+    /// turns by site: the next one after the primary is in another site, and a lost site delays a dial
+    /// by one candidate.
     pub(super) fn order_gateways(&self, now: Instant, standby: Option<PeerId>) -> Gateways {
-        let mut order: Gateways = self.list_ids().filter(|id| self.is_dialable(*id)).collect();
-        order.sort_by_key(|&gateway| {
-            (
+        let dialable = self.list_ids().filter(|id| self.is_dialable(*id));
+        let mut order = Vec::from_iter(dialable.map(|gateway| {
+            let group = (
                 self.is_avoided(now, gateway),
                 Some(gateway) != self.primary(),
                 Some(gateway) != standby,
                 self.candidates[gateway].is_unanswered,
-                self.candidates[gateway].rank,
-            )
-        });
-        order
+            );
+            (group, 0, self.candidates[gateway].rank, gateway)
+        }));
+        order.sort_unstable();
+        let mut site_counts = BTreeMap::new();
+        for (_, turn, _, gateway) in &mut order {
+            let count = site_counts.entry(self.get_site(*gateway)).or_insert(0);
+            (*turn, *count) = (*count, *count + 1);
+        }
+        order.sort_unstable();
+        order.into_iter().map(|(.., gateway)| gateway).collect()
     }
 
     /// Records that a handshake over `route` has authenticated a gateway.
@@ -316,6 +407,7 @@ impl Directory {
             None => self.get_node(gateway),
         };
         self.candidates[gateway].instance = Some((instance, now));
+        self.update_aliases();
     }
 
     /// The address at which `interface` reaches the node of `gateway`. A working address stays, and a
@@ -362,6 +454,31 @@ impl Directory {
                 && Some(candidate.address) != excluded
                 && (self.is_same_node(gateway, *other) || !is_identified)
         };
-        self.list_ids().filter(is_possible).collect()
+        let mut possible = Gateways::from_iter(self.list_ids().filter(is_possible));
+        if self
+            .candidates
+            .iter()
+            .filter(|each| each.rank.is_some())
+            .count()
+            > MAX_GUESS_COUNT
+        {
+            self.limit_guesses(gateway, &mut possible, !families.can_reach(own.address));
+        }
+        possible
+    }
+
+    /// Keeps the known addresses of the node of `gateway`, and the few others that its name has. A lost
+    /// modem or gateway would otherwise cost a handshake with every node of a large cluster. The rest are
+    /// tried only if `lacks_family`, since the interface is useless without such an address.
+    fn limit_guesses(&self, gateway: PeerId, possible: &mut Gateways, lacks_family: bool) {
+        let get_entry_index = |id: PeerId| self.candidates[id].rank.map(|(index, _)| index);
+        let has_same_name = |id: PeerId| get_entry_index(id) == get_entry_index(gateway);
+        let is_name_short =
+            self.list_ids().filter(|id| has_same_name(*id)).count() <= MAX_GUESS_COUNT;
+        let is_likely =
+            |id: PeerId| self.is_same_node(gateway, id) || is_name_short && has_same_name(id);
+        if !lacks_family || possible.iter().any(|id| is_likely(*id)) {
+            possible.retain(|id| is_likely(*id));
+        }
     }
 }

@@ -139,3 +139,28 @@ fn primary_that_leaves_the_configuration_is_dialled_last() {
     assert_eq!(*directory.order_gateways(get_time(2), None), [2, 0]);
     assert_eq!(directory.find_entry_index(0), None);
 }
+
+#[test]
+fn large_cluster_is_searched_for_an_alias_only_by_an_interface_without_the_family() {
+    let get_ipv6 =
+        |index: u8| SocketAddr::from(([0x2001, 0xdb8, 0, 0, 0, 0, 0, index.into()], 4433));
+    let both = Families {
+        ipv4: true,
+        ipv6: true,
+    };
+    let list_aliases = |entries: Vec<Vec<SocketAddr>>, families| {
+        let mut directory = Directory::default();
+        directory.set_entries(entries, |_| false);
+        complete_handshake(&mut directory, 1, 0, 10);
+        directory.list_possible_aliases(0, families, Some(get_address(0)))
+    };
+    let names = Vec::from_iter((0..64).map(|index| vec![get_address(index), get_ipv6(index)]));
+    let literals = Vec::from_iter(names.concat().into_iter().map(|address| vec![address]));
+    for families in [both, IPV6] {
+        assert_eq!(*list_aliases(names.clone(), families), [1]);
+    }
+    for entries in [literals, vec![names.concat()]] {
+        assert!(list_aliases(entries.clone(), both).is_empty());
+        assert_eq!(list_aliases(entries, IPV6).len(), 64);
+    }
+}

@@ -76,6 +76,7 @@ proptest! {
             reset_check: flag,
             unix_time: flag.then_some(values[3]),
             data_reserve: flag.then_some(values[3]),
+            site: flag.then(|| "a".repeat(1 + values[3] as usize % 63).parse().unwrap()),
         };
         prop_assert_eq!(TransportParameters::decode(&parameters.encode(), Side::Server), Ok(parameters));
     }
