@@ -118,6 +118,7 @@ fn build_server_config(config: &ConnectorConfig, key_log: bool) -> Result<Server
     let defaults = ServerConfig::new(config.listen, config.tls.to_credential_files());
     Ok(ServerConfig {
         node_id: derive_node_id(&config.state_directory, &read_boot_id()),
+        site: config.site.clone(),
         roles: PeerRoles::GatewayToConnector,
         state_directory: Some(config.state_directory.clone()),
         worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),

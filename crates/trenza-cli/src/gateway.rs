@@ -225,6 +225,7 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
     let defaults = ServerConfig::new(config.listen, config.tls.to_credential_files());
     Ok(ServerConfig {
         node_id: config.node_id,
+        site: config.site.clone(),
         roles: PeerRoles::Cluster,
         state_directory: Some(config.state_directory.clone()),
         worker_count: (config.workers).map_or(defaults.worker_count, |count| count.get().into()),

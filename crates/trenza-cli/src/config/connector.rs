@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
+use trenza::Site;
 
+use super::gateway::deserialize_site;
 use super::{Config, DirectServiceConfig, ServiceConfig, TlsFiles, ensure_unique, resolve_paths};
 
 /// The names of all services must fit in one message to a gateway.
@@ -17,6 +19,8 @@ const MAX_SERVICE_COUNT: usize = 1024;
 #[serde(deny_unknown_fields)]
 pub struct ConnectorConfig {
     pub listen: SocketAddr,
+    #[serde(default, deserialize_with = "deserialize_site")]
+    pub site: Option<Site>,
     pub state_directory: PathBuf,
     pub workers: Option<NonZeroU8>,
     pub metrics_listen: Option<SocketAddr>,

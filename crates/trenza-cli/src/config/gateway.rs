@@ -5,8 +5,8 @@ use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use serde::Deserialize;
-use trenza::ServerLimits;
+use serde::{Deserialize, Deserializer, de};
+use trenza::{ServerLimits, Site};
 use trenza_linux::state_file::StateFile;
 
 use super::{
@@ -19,6 +19,8 @@ use super::{
 pub struct GatewayConfig {
     pub listen: SocketAddr,
     pub node_id: u16,
+    #[serde(default, deserialize_with = "deserialize_site")]
+    pub site: Option<Site>,
     pub state_directory: PathBuf,
     pub workers: Option<NonZeroU8>,
     /// Off by default; see [`trenza::ServerConfig::xdp_interface`].
@@ -108,6 +110,15 @@ impl GatewayConfig {
         let secret = self.ticket_secret_file.as_ref().map(load).transpose();
         secret.context("key ticket_secret_file")
     }
+}
+
+pub(super) fn deserialize_site<'de, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<Site>, D::Error> {
+    String::deserialize(input)?
+        .parse()
+        .map(Some)
+        .map_err(de::Error::custom)
 }
 
 fn get_default_drain_timeout() -> u32 {

@@ -70,6 +70,9 @@ impl Installation {
             ticket_secret_file = "ticket-secret"
             peers = (format_addresses(options.peers))
         };
+        if let Some(site) = plan.scenario.get_node_site(options.node_index.into()) {
+            config.insert("site".into(), site.as_str().into());
+        }
         if let Some(count) = options.worker_count {
             config.insert("workers".into(), i64::try_from(count)?.into());
         }
