@@ -7,6 +7,7 @@ mod gateway;
 mod service;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 
 use std::collections::HashSet;
 use std::fmt::Display;
@@ -24,6 +25,7 @@ use trenza::CredentialFiles;
 pub use trenza_forward::service::ServiceConfig;
 pub use trenza_upload::StoreLocation;
 pub use trenza_wire::values::{ClassName, HostPort, Name, Protocol};
+pub use tunnel::{AgentTunnel, ConnectorTunnel, GatewayTunnel};
 
 pub use self::fixed_keys::FixedKeys;
 

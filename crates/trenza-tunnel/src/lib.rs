@@ -2,6 +2,8 @@
 
 #![forbid(unsafe_code)]
 
+mod device;
+pub mod host;
 mod options;
 mod stats;
 

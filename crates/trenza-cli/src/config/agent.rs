@@ -12,8 +12,8 @@ use trenza::resumable::Hedging;
 use trenza_upload::{NamePattern, OwnDirectories, SpoolOptions};
 
 use super::{
-    ClassName, Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, read_toml, resolve_paths,
-    select_protocol,
+    AgentTunnel, ClassName, Config, HostPort, Name, Protocol, TlsFiles, ensure_unique, read_toml,
+    resolve_paths, select_protocol,
 };
 
 const MAX_LINK_COUNT: usize = 16;
@@ -51,6 +51,7 @@ pub struct AgentConfig {
     pub links: Vec<LinkConfig>,
     #[serde(default)]
     pub forwards: Vec<ForwardConfig>,
+    pub tunnel: Option<AgentTunnel>,
 }
 
 /// Far longer than an `open` takes, yet short, because the files are patient data.
@@ -90,6 +91,14 @@ impl Config for AgentConfig {
             link.validate(index)?;
         }
         self.validate_forwards()?;
+        if let Some(tunnel) = &self.tunnel {
+            tunnel.validate(|class| self.carries_class(class))?;
+            let name = &tunnel.interface.0;
+            ensure!(
+                !(self.links.iter()).any(|link| link.interface.as_ref() == Some(name)),
+                "key tunnel.interface: {name:?} is the interface of a link"
+            );
+        }
         resolve_paths(
             directory,
             [

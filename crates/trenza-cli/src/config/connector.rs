@@ -26,14 +26,17 @@ pub struct ConnectorConfig {
     pub metrics_listen: Option<SocketAddr>,
     pub qlog_directory: Option<PathBuf>,
     pub tls: TlsFiles,
+    #[serde(default)]
     pub services: Vec<DirectServiceConfig>,
+    pub tunnel: Option<super::ConnectorTunnel>,
 }
 
 impl Config for ConnectorConfig {
     fn resolve(&mut self, directory: &Path) -> Result<()> {
+        let min_count = usize::from(self.tunnel.is_none());
         ensure!(
-            (1..=MAX_SERVICE_COUNT).contains(&self.services.len()),
-            "key services: there are {} services, expected 1 to {MAX_SERVICE_COUNT}",
+            (min_count..=MAX_SERVICE_COUNT).contains(&self.services.len()),
+            "key services: there are {} services, expected {min_count} to {MAX_SERVICE_COUNT}",
             self.services.len()
         );
         ensure_unique(

@@ -39,6 +39,7 @@ pub struct GatewayConfig {
     pub tls: TlsFiles,
     #[serde(default)]
     pub services: Vec<GatewayServiceConfig>,
+    pub tunnel: Option<super::GatewayTunnel>,
 }
 
 /// The `[limits]` table.

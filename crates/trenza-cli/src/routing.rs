@@ -1,0 +1,151 @@
+//! The tunnel's device and routes on an agent's or a connector's host, and `trenza tunnel`.
+
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::Subcommand;
+use trenza::{CredentialFiles, PeerIdentity};
+use trenza_pki::NetworkClaim;
+use trenza_tunnel::IpNet;
+use trenza_tunnel::host::{self, Host, HostOptions, RoutingPolicy, Uplink};
+
+use crate::config::{
+    AgentConfig, AgentTunnel, AnyConfig, ConfigArgument, ConnectorTunnel, HostPort,
+};
+
+/// How often the agent's certificate is read for a change of its networks.
+const CERTIFICATE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The command line of `tunnel`.
+#[derive(Subcommand)]
+pub enum TunnelCommand {
+    /// Refuse the tunnel's traffic until its agent or connector runs, so that none leaves unencrypted.
+    Block(ConfigArgument),
+    /// Remove the routes and rules that refuse the traffic of a stopped tunnel.
+    Unblock(ConfigArgument),
+}
+
+/// Runs `trenza tunnel`.
+pub fn run(command: &TunnelCommand) -> Result<()> {
+    let (TunnelCommand::Block(argument) | TunnelCommand::Unblock(argument)) = command;
+    let Some(options) = build_options(&AnyConfig::load(&argument.config)?) else {
+        bail!(
+            "{}: expected the key tunnel of an agent or a connector",
+            argument.config.display()
+        );
+    };
+    Ok(match command {
+        TunnelCommand::Block(_) => host::block_networks(&options),
+        TunnelCommand::Unblock(_) => host::unblock_networks(&options),
+    }?)
+}
+
+/// Creates the agent's device, with one queue, and its routes. They follow the certificate's networks.
+pub fn start_agent_host(
+    config: &AgentConfig,
+    tunnel: &AgentTunnel,
+) -> Result<(Arc<Host>, Vec<OwnedFd>)> {
+    let (host, queues) = start_host(build_agent_options(config, tunnel), 1, &config.path)?;
+    tokio::spawn(follow_certificate(
+        Arc::downgrade(&host),
+        config.tls.to_credential_files(),
+    ));
+    Ok((host, queues))
+}
+
+/// Creates the connector's device and its routes. `path` is the configuration file.
+pub fn start_connector_host(
+    tunnel: &ConnectorTunnel,
+    queue_count: usize,
+    path: &Path,
+) -> Result<(Arc<Host>, Vec<OwnedFd>)> {
+    start_host(build_connector_options(tunnel), queue_count, path)
+}
+
+/// Keeps the packets for an agent's reloaded `gateways` out of the tunnel.
+pub fn set_gateways(host: &Host, gateways: &[HostPort]) {
+    host.update_options(|options| {
+        if let Some(policy) = &mut options.policy {
+            policy.gateways = parse_gateways(gateways);
+        }
+    });
+}
+
+/// `None` if the configuration creates no device.
+pub fn build_options(config: &AnyConfig) -> Option<HostOptions> {
+    match config {
+        AnyConfig::Agent(config) => Some(build_agent_options(config, config.tunnel.as_ref()?)),
+        AnyConfig::Connector(config) => config.tunnel.as_ref().map(build_connector_options),
+        AnyConfig::Gateway(_) => None,
+    }
+}
+
+/// The networks of the vehicle's own certificate.
+pub fn read_networks(files: &CredentialFiles) -> Result<Vec<IpNet>> {
+    let identity = PeerIdentity::new(files.load()?.certificates);
+    Ok(NetworkClaim::from_identity(&identity)?.networks().to_vec())
+}
+
+fn start_host(
+    options: HostOptions,
+    queue_count: usize,
+    path: &Path,
+) -> Result<(Arc<Host>, Vec<OwnedFd>)> {
+    let result = Host::start(options, queue_count);
+    let (host, queues) = result.with_context(|| format!("{}: key tunnel", path.display()))?;
+    Ok((Arc::new(host), queues))
+}
+
+fn build_agent_options(config: &AgentConfig, tunnel: &AgentTunnel) -> HostOptions {
+    let uplinks = config.links.iter().filter_map(|link| {
+        (link.address.map(Uplink::Address)).or(link.interface.clone().map(Uplink::Interface))
+    });
+    HostOptions {
+        interface: tunnel.interface.0.clone(),
+        remote_networks: tunnel.options.routes.clone(),
+        // Traffic must be refused even while the certificate is unusable, which is reported elsewhere.
+        local_networks: read_networks(&config.tls.to_credential_files()).unwrap_or_default(),
+        policy: Some(RoutingPolicy {
+            table: tunnel.routing_table,
+            priority: tunnel.rule_priority,
+            uplinks: uplinks.collect(),
+            gateways: parse_gateways(&config.gateways),
+            user_id: rustix::process::geteuid().as_raw(),
+        }),
+    }
+}
+
+fn build_connector_options(tunnel: &ConnectorTunnel) -> HostOptions {
+    HostOptions {
+        interface: tunnel.interface.0.clone(),
+        remote_networks: tunnel.options.vehicle_networks.clone(),
+        local_networks: tunnel.options.routes.clone(),
+        policy: None,
+    }
+}
+
+fn parse_gateways(gateways: &[HostPort]) -> Vec<(Option<std::net::IpAddr>, u16)> {
+    Vec::from_iter(gateways.iter().filter_map(|gateway| {
+        let address = gateway.as_str().parse::<SocketAddr>().ok();
+        Some((
+            address.map(|address| address.ip().to_canonical()),
+            gateway.parse_port()?,
+        ))
+    }))
+}
+
+async fn follow_certificate(host: Weak<Host>, files: CredentialFiles) {
+    loop {
+        tokio::time::sleep(CERTIFICATE_INTERVAL).await;
+        let files = files.clone();
+        let result = tokio::task::spawn_blocking(move || read_networks(&files)).await;
+        let Some(host) = host.upgrade() else { return };
+        if let Ok(Ok(networks)) = result {
+            host.update_options(|options| options.local_networks = networks);
+        }
+    }
+}

@@ -1,0 +1,355 @@
+//! The host's side of a tunnel: its device, routes and routing rules.
+//!
+//! Invariant: a packet for a tunnelled network enters the device or is refused. Only the tunnel's own packets
+//! and those for a directly attached network go elsewhere. The refusing routes and the rules outlive the
+//! process, and whatever another program removes is restored. No global setting is changed.
+
+mod kernel;
+mod netlink;
+mod plan;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::IpAddr;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tracing::{info, warn};
+
+use self::netlink::{Changes, Netlink};
+use self::plan::Plan;
+use crate::device::{NameLock, open_queues};
+
+/// The number of consecutive priorities that a vehicle's rules use.
+pub const RULE_PRIORITY_COUNT: u32 = 5;
+
+/// Settings under `/proc/sys` change without a notification.
+const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
+/// Limits the work while the host's routes change continually.
+const MIN_PAUSE: Duration = Duration::from_millis(10);
+/// A route needs the device and its source address first, and one that replaces another may need that gone.
+const MAX_PASS_COUNT: usize = 5;
+
+/// What the host routes to a tunnel's device.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct HostOptions {
+    /// The device's name.
+    pub interface: String,
+    /// The networks at the tunnel's other end.
+    pub remote_networks: Vec<IpNet>,
+    /// The networks at this end. The host's own packets get a source address in them.
+    pub local_networks: Vec<IpNet>,
+    /// Without it, the routes are in the main table and there are no rules, as suits a hub.
+    pub policy: Option<RoutingPolicy>,
+}
+
+/// The rules of a host whose outer packets may have a destination in a tunnelled network.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct RoutingPolicy {
+    /// The routing table of the tunnel.
+    pub table: u32,
+    /// The first of the [`RULE_PRIORITY_COUNT`] priorities.
+    pub priority: u32,
+    /// What the outer packets are sent from.
+    pub uplinks: Vec<Uplink>,
+    /// The address of each gateway, or `None` if it is looked up, and its UDP port.
+    pub gateways: Vec<(Option<IpAddr>, u16)>,
+    /// The user whose name lookups on an uplink bypass the tunnel.
+    pub user_id: u32,
+}
+
+/// What a socket for outer packets is bound to.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Uplink {
+    /// An interface's name or alternative name.
+    Interface(String),
+    /// A source address.
+    Address(IpAddr),
+}
+
+/// The state of the host's side.
+#[derive(Clone, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(default)]
+pub struct HostStatus {
+    /// Why the device, a route or a rule is missing.
+    pub error: Option<String>,
+    /// The host's settings and attached networks that keep traffic from the tunnel.
+    pub warnings: Vec<String>,
+    /// How often something that another program had removed was restored.
+    pub restore_count: u64,
+}
+
+/// Why the host's side cannot be set up.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum HostError {
+    /// Another process has a tunnel with this device.
+    #[error("another process runs a tunnel on interface {0:?}")]
+    InUse(String),
+    /// The device no longer exists.
+    #[error("interface {0:?} was deleted or renamed; restart the process")]
+    DeviceLost(String),
+    /// The kernel denied a request.
+    #[error("cannot {0}: {1}; a tunnel needs CAP_NET_ADMIN and access to /dev/net/tun")]
+    Denied(String, io::Error),
+    /// A request failed for another reason.
+    #[error("cannot {0}: {1}")]
+    Failed(String, io::Error),
+    /// The kernel accepts each change, but the routes or rules still differ.
+    #[error("another program keeps changing the tunnel's routes or rules")]
+    Contended,
+}
+
+impl HostError {
+    fn new(action: impl ToString, error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::PermissionDenied => Self::Denied(action.to_string(), error),
+            _ => Self::Failed(action.to_string(), error),
+        }
+    }
+}
+
+/// Keeps a device's routes and rules in place. After it is dropped and the queues are closed, the remote
+/// networks are unreachable until [`unblock_networks`].
+pub struct Host {
+    options: watch::Sender<HostOptions>,
+    status: watch::Receiver<HostStatus>,
+    queue: OwnedFd,
+    _lock: NameLock,
+}
+
+impl Host {
+    /// Creates the device and its routes, which takes milliseconds. Returns the device's queues, on which each
+    /// packet follows a virtio header of 10 bytes.
+    pub fn start(
+        options: HostOptions,
+        queue_count: usize,
+    ) -> Result<(Self, Vec<OwnedFd>), HostError> {
+        let lock = lock_interface(&options.interface)?;
+        // The networks are refused even if there is no device.
+        let queues = open_queues(&options.interface, queue_count).map_err(|error| {
+            drop(block_networks(&options));
+            HostError::new(
+                format!("create the TUN device {:?}", options.interface),
+                error,
+            )
+        })?;
+        let queue =
+            (queues[0].try_clone()).map_err(|error| HostError::new("duplicate a queue", error))?;
+        let (options, option_receiver) = watch::channel(options);
+        let (status_sender, status) = watch::channel(HostStatus::default());
+        run_on_thread(async move |result_sender| {
+            let mut keeper = Keeper::new(option_receiver, status_sender)?;
+            keeper.update().await?;
+            drop(result_sender.send(Ok(())));
+            keeper.run().await;
+            Ok(())
+        })?;
+        Ok((
+            Self {
+                options,
+                status,
+                queue,
+                _lock: lock,
+            },
+            queues,
+        ))
+    }
+
+    /// Applies new local networks or gateways. The interface, the table and the priority must stay.
+    pub fn update_options(&self, update: impl FnOnce(&mut HostOptions)) {
+        self.options.send_if_modified(|options| {
+            let previous = options.clone();
+            update(options);
+            *options != previous
+        });
+    }
+
+    /// The result of the latest inspection.
+    pub fn get_status(&self) -> HostStatus {
+        self.status.borrow().clone()
+    }
+}
+
+/// A queue of the device, which keeps the device in existence.
+impl AsFd for Host {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.queue.as_fd()
+    }
+}
+
+/// Makes the remote networks unreachable, as they are after a [`Host`] has ended.
+pub fn block_networks(options: &HostOptions) -> Result<(), HostError> {
+    apply_once(options.clone(), Plan::new)
+}
+
+/// Removes every route and rule that a [`Host`] has left behind.
+pub fn unblock_networks(options: &HostOptions) -> Result<(), HostError> {
+    let _lock = lock_interface(&options.interface)?;
+    apply_once(options.clone(), |_, _| Plan::default())
+}
+
+/// The [`HostStatus::warnings`] that a tunnel would have. It needs no privilege.
+pub fn list_warnings(options: &HostOptions) -> Result<Vec<String>, HostError> {
+    let options = options.clone();
+    run_on_thread(async move |_| {
+        Ok(collect_warnings(
+            &options,
+            &Netlink::open()?.read_state().await?,
+        ))
+    })
+}
+
+fn collect_warnings(options: &HostOptions, state: &kernel::State) -> Vec<String> {
+    [
+        plan::list_overlaps(options, state),
+        settings::list_problems(options, state),
+    ]
+    .concat()
+}
+
+fn lock_interface(name: &str) -> Result<NameLock, HostError> {
+    NameLock::acquire(name).map_err(|error| match error.kind() {
+        io::ErrorKind::AddrInUse => HostError::InUse(name.to_owned()),
+        _ => HostError::new(format!("lock interface {name:?}"), error),
+    })
+}
+
+fn apply_once(
+    options: HostOptions,
+    build_plan: fn(&HostOptions, &kernel::State) -> Plan,
+) -> Result<(), HostError> {
+    run_on_thread(async move |_| {
+        let netlink = Netlink::open()?;
+        for _ in 0..MAX_PASS_COUNT {
+            let state = netlink.read_state().await?;
+            let operations = build_plan(&options, &state).list_operations(&options, &state);
+            if operations.is_empty() {
+                return Ok(());
+            }
+            netlink.apply_operations(&operations).await?;
+        }
+        Err(HostError::Contended)
+    })
+}
+
+/// Runs `task` on a thread of its own, so that a large routing table delays no packet. Returns the first result
+/// that it sends or returns.
+fn run_on_thread<T: Send + 'static>(
+    task: impl AsyncFnOnce(mpsc::Sender<Result<T, HostError>>) -> Result<T, HostError> + Send + 'static,
+) -> Result<T, HostError> {
+    let convert_error = |error| HostError::new("run the routing thread", error);
+    let (sender, receiver) = mpsc::channel();
+    let run = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .build();
+        let result = (runtime.map_err(convert_error))
+            .and_then(|runtime| runtime.block_on(task(sender.clone())));
+        drop(sender.send(result));
+    };
+    (std::thread::Builder::new()
+        .name("trenza-routing".into())
+        .spawn(run))
+    .map_err(convert_error)?;
+    receiver
+        .recv()
+        .map_err(|error| convert_error(io::Error::other(error)))?
+}
+
+struct Keeper {
+    netlink: Netlink,
+    changes: Changes,
+    options: watch::Receiver<HostOptions>,
+    status: watch::Sender<HostStatus>,
+    /// What the kernel had after the last successful update.
+    installed: Plan,
+}
+
+impl Keeper {
+    fn new(
+        options: watch::Receiver<HostOptions>,
+        status: watch::Sender<HostStatus>,
+    ) -> Result<Self, HostError> {
+        Ok(Self {
+            netlink: Netlink::open()?,
+            changes: Changes::subscribe()?,
+            options,
+            status,
+            installed: Plan::default(),
+        })
+    }
+
+    /// Returns when the [`Host`] is dropped.
+    async fn run(mut self) {
+        loop {
+            tokio::select! {
+                () = self.changes.wait() => {}
+                _ = self.options.changed() => {}
+                () = tokio::time::sleep(INSPECTION_INTERVAL) => {}
+            }
+            if self.options.has_changed().is_err() {
+                return;
+            }
+            let start = Instant::now();
+            if let Err(error) = self.update().await.map_err(|error| error.to_string()) {
+                if self.status.borrow().error.as_ref() != Some(&error) {
+                    warn!(error, "the tunnel's routes are incomplete");
+                }
+                self.status.send_modify(|status| status.error = Some(error));
+            }
+            tokio::time::sleep(MIN_PAUSE.max(start.elapsed())).await;
+        }
+    }
+
+    async fn update(&mut self) -> Result<(), HostError> {
+        let options = self.options.borrow_and_update().clone();
+        for _ in 0..MAX_PASS_COUNT {
+            let state = self.netlink.read_state().await?;
+            self.set_warnings(collect_warnings(&options, &state));
+            let plan = Plan::new(&options, &state);
+            let operations = plan.list_operations(&options, &state);
+            if operations.is_empty() {
+                if state.find_link(&options.interface).is_none() {
+                    return Err(HostError::DeviceLost(options.interface));
+                }
+                if self.status.borrow().error.is_some() {
+                    info!("the tunnel's routes are complete");
+                }
+                self.status.send_modify(|status| status.error = None);
+                self.installed = plan;
+                return Ok(());
+            }
+            let installed = std::mem::take(&mut self.installed);
+            if let Some(operation) = operations
+                .iter()
+                .find(|operation| installed.is_restored_by(operation))
+            {
+                warn!(%operation, "restoring what another program has removed");
+                self.status.send_modify(|status| {
+                    status.restore_count += 1;
+                    status.error = Some("routes or rules are being restored".into());
+                });
+            }
+            self.netlink.apply_operations(&operations).await?;
+        }
+        Err(HostError::Contended)
+    }
+
+    fn set_warnings(&self, warnings: Vec<String>) {
+        let previous = self.status.borrow().warnings.clone();
+        for warning in warnings
+            .iter()
+            .filter(|warning| !previous.contains(warning))
+        {
+            warn!("{warning}");
+        }
+        self.status.send_modify(|status| status.warnings = warnings);
+    }
+}

@@ -1,0 +1,165 @@
+//! The kernel's interfaces, addresses, routes and rules, as far as a tunnel depends on them.
+
+use std::fmt;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+
+/// `RT_TABLE_MAIN`.
+pub const MAIN_TABLE: u32 = 254;
+
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Family {
+    Ipv4,
+    Ipv6,
+}
+
+impl From<IpAddr> for Family {
+    fn from(address: IpAddr) -> Self {
+        match address {
+            IpAddr::V4(_) => Self::Ipv4,
+            IpAddr::V6(_) => Self::Ipv6,
+        }
+    }
+}
+
+impl From<&IpNet> for Family {
+    fn from(network: &IpNet) -> Self {
+        network.addr().into()
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct State {
+    pub links: Vec<Link>,
+    /// The usable addresses of global scope.
+    pub addresses: Vec<Address>,
+    /// The routes without a next hop.
+    pub routes: Vec<Route>,
+    /// The rules of the protocol `kernel`.
+    pub rules: Vec<Rule>,
+}
+
+impl State {
+    pub fn find_link(&self, name: &str) -> Option<&Link> {
+        let has_name = |link: &&Link| {
+            link.name == name || link.alternative_names.iter().any(|other| other == name)
+        };
+        self.links.iter().find(has_name)
+    }
+
+    pub fn has_address(&self, ip: IpAddr) -> bool {
+        self.addresses.iter().any(|address| address.ip == ip)
+    }
+}
+
+#[derive(Debug, Default)]
+pub struct Link {
+    pub index: u32,
+    pub name: String,
+    pub alternative_names: Vec<String>,
+    pub is_tun: bool,
+    pub is_up: bool,
+    pub has_carrier: bool,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Address {
+    pub link_index: u32,
+    pub ip: IpAddr,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct Route {
+    pub table: u32,
+    pub destination: IpNet,
+    pub target: Target,
+    pub metric: u32,
+    /// The source address of the host's own packets.
+    pub source: Option<IpAddr>,
+    /// systemd-networkd removes other programs' routes and rules, except those of the protocol `kernel`.
+    pub has_kernel_protocol: bool,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Target {
+    /// The interface with this index.
+    Link(u32),
+    Unreachable,
+    /// The lookup continues with the next rule.
+    Throw,
+}
+
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub struct Rule {
+    pub family: Family,
+    pub priority: u32,
+    pub action: Action,
+    pub selector: Selector,
+}
+
+/// A packet must satisfy each field that is set.
+#[derive(Clone, Debug, Default, Eq, PartialEq)]
+pub struct Selector {
+    /// `lo` selects the host's own packets.
+    pub input_interface: Option<String>,
+    /// The interface to which the socket is bound.
+    pub output_interface: Option<String>,
+    pub source: Option<IpAddr>,
+    pub is_udp: bool,
+    pub destination_port: Option<u16>,
+    pub user_id: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Action {
+    Lookup(u32),
+    /// Uses the main table without its default route.
+    LookupSpecific,
+    /// Continues at the rule with this priority.
+    Goto(u32),
+    Unreachable,
+    Nop,
+}
+
+/// A change of the [`State`].
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum Operation {
+    EnableLink(u32),
+    AddAddress(Address),
+    AddRoute(Route),
+    AddRule(Rule),
+    DeleteRoute(Route),
+    DeleteRule(Rule),
+}
+
+impl fmt::Display for Operation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verb = match self {
+            Self::DeleteRoute(_) | Self::DeleteRule(_) => "delete",
+            _ => "add",
+        };
+        match self {
+            Self::EnableLink(_) => write!(formatter, "set the tunnel's interface up"),
+            Self::AddAddress(address) => write!(formatter, "add the address {}", address.ip),
+            Self::AddRoute(Route {
+                destination, table, ..
+            })
+            | Self::DeleteRoute(Route {
+                destination, table, ..
+            }) => {
+                write!(
+                    formatter,
+                    "{verb} the route to {destination} in table {table}"
+                )
+            }
+            Self::AddRule(rule) | Self::DeleteRule(rule) => {
+                write!(
+                    formatter,
+                    "{verb} the routing rule with priority {}",
+                    rule.priority
+                )
+            }
+        }
+    }
+}

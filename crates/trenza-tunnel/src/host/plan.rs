@@ -1,0 +1,389 @@
+//! The routes and rules that a tunnel needs, as a function of its options and the kernel's state.
+//!
+//! With a [`RoutingPolicy`], the rules are, by priority:
+//!
+//! | Offset | Packets | Action |
+//! | --- | --- | --- |
+//! | 0 | Outer packets, name lookups on an uplink, and those of a socket bound to an uplink | Skip to offset 4 |
+//! | 1, 2 | From the device | The main table without its default route, or else unreachable |
+//! | 3 | All | The tunnel's table |
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+
+use super::kernel::{
+    Action, Address, Family, MAIN_TABLE, Operation, Route, Rule, Selector, State, Target,
+};
+use super::{HostOptions, RULE_PRIORITY_COUNT, RoutingPolicy, Uplink};
+
+/// Above the metrics that DHCP clients give attached networks, which win at an equal prefix length.
+const DEVICE_METRIC: u32 = 32_768;
+const DNS_PORT: u16 = 53;
+/// Link-local, multicast and broadcast destinations, which a short tunnelled prefix would otherwise capture.
+const LINK_SCOPE_NETWORKS: [&str; 5] = [
+    "169.254.0.0/16",
+    "224.0.0.0/4",
+    "255.255.255.255/32",
+    "fe80::/10",
+    "ff00::/8",
+];
+
+#[derive(Debug, Default)]
+pub struct Plan {
+    device_index: Option<u32>,
+    addresses: Vec<Address>,
+    routes: Vec<Route>,
+    /// In the order in which they are added.
+    rules: Vec<Rule>,
+}
+
+impl Plan {
+    pub fn new(options: &HostOptions, state: &State) -> Self {
+        let device = state
+            .find_link(&options.interface)
+            .filter(|link| link.is_tun);
+        let mut plan = Self {
+            device_index: device.map(|link| link.index),
+            ..Self::default()
+        };
+        let table = options
+            .policy
+            .as_ref()
+            .map_or(MAIN_TABLE, |policy| policy.table);
+        if let Some(policy) = &options.policy {
+            plan.add_local_routes(options, policy, state);
+            for family in BTreeSet::from_iter(options.remote_networks.iter().map(Family::from)) {
+                plan.add_rules(options, policy, state, family);
+            }
+        }
+        for network in &options.remote_networks {
+            if let Some(device) = device {
+                plan.routes.push(Route {
+                    source: select_source(options, state, network.into()),
+                    // Routing daemons do not redistribute routes of the protocol `kernel`.
+                    has_kernel_protocol: false,
+                    ..create_route(table, *network, Target::Link(device.index), DEVICE_METRIC)
+                });
+            }
+            let refuse = |table| {
+                create_route(
+                    table,
+                    *network,
+                    Target::Unreachable,
+                    compute_refusal_metric(options),
+                )
+            };
+            plan.routes.push(refuse(table));
+            // The main table also refuses while the rules are missing, unless outer packets need it.
+            let may_hold_gateway =
+                |(ip, _): &(Option<IpAddr>, u16)| ip.is_none_or(|ip| network.contains(&ip));
+            if (options.policy.as_ref())
+                .is_some_and(|policy| !policy.gateways.iter().any(may_hold_gateway))
+            {
+                plan.routes.push(refuse(MAIN_TABLE));
+            }
+        }
+        plan
+    }
+
+    /// What makes `state` equal to this plan. Additions come first, so that no packet escapes meanwhile.
+    pub fn list_operations(&self, options: &HostOptions, state: &State) -> Vec<Operation> {
+        let mut operations = Vec::new();
+        let device = state
+            .links
+            .iter()
+            .find(|link| Some(link.index) == self.device_index);
+        operations.extend(
+            device
+                .filter(|link| !link.is_up)
+                .map(|link| Operation::EnableLink(link.index)),
+        );
+        operations.extend(self.addresses.iter().copied().map(Operation::AddAddress));
+        let routes = self
+            .routes
+            .iter()
+            .filter(|route| !state.routes.contains(route));
+        operations.extend(routes.copied().map(Operation::AddRoute));
+        let rules = self.rules.iter().filter(|rule| !state.rules.contains(rule));
+        operations.extend(rules.cloned().map(Operation::AddRule));
+
+        let (policy, refusal_metric) = (options.policy.as_ref(), compute_refusal_metric(options));
+        let owns_rule = |rule: &Rule| {
+            policy.is_some_and(|policy| {
+                (policy.priority..policy.priority + RULE_PRIORITY_COUNT).contains(&rule.priority)
+            })
+        };
+        let owns_route = |route: &Route| match route.target {
+            Target::Link(index) if Some(index) == self.device_index => {
+                route.metric == DEVICE_METRIC
+            }
+            Target::Unreachable if route.metric == refusal_metric => true,
+            _ => {
+                route.has_kernel_protocol
+                    && policy.is_some_and(|policy| policy.table == route.table)
+            }
+        };
+        let rules =
+            (state.rules.iter()).filter(|rule| owns_rule(rule) && !self.rules.contains(rule));
+        operations.extend(rules.cloned().map(Operation::DeleteRule));
+        let routes =
+            (state.routes.iter()).filter(|route| owns_route(route) && !self.routes.contains(route));
+        operations.extend(routes.copied().map(Operation::DeleteRoute));
+        operations
+    }
+
+    /// Whether `operation` adds something that this plan has.
+    pub fn is_restored_by(&self, operation: &Operation) -> bool {
+        match operation {
+            Operation::AddRoute(route) => self.routes.contains(route),
+            Operation::AddRule(rule) => self.rules.contains(rule),
+            _ => false,
+        }
+    }
+
+    /// Keeps the host's own networks out of the tunnel's table, and gives the device each lone local address.
+    fn add_local_routes(&mut self, options: &HostOptions, policy: &RoutingPolicy, state: &State) {
+        let is_tunnelled = |network: &IpNet| {
+            options
+                .remote_networks
+                .iter()
+                .any(|remote| remote.contains(network))
+        };
+        let link_scope = LINK_SCOPE_NETWORKS.iter().flat_map(|text| text.parse());
+        for network in link_scope
+            .chain(options.local_networks.iter().copied())
+            .filter(is_tunnelled)
+        {
+            self.routes.push(create_route(
+                policy.table,
+                network,
+                Target::Throw,
+                DEVICE_METRIC - 1,
+            ));
+        }
+        // A copy ends with its interface's address. A `throw` route would then lead to the default route.
+        let mut attached = Vec::from_iter(list_attached_routes(options, state));
+        attached.retain(|route| is_tunnelled(&route.destination));
+        attached.sort_by_key(|route| route.metric);
+        for (index, route) in attached.iter().enumerate() {
+            let rank = attached[..index]
+                .iter()
+                .filter(|other| other.destination == route.destination)
+                .count();
+            self.routes.push(create_route(
+                policy.table,
+                route.destination,
+                route.target,
+                1 + rank as u32,
+            ));
+        }
+        for network in &options.local_networks {
+            if let Some(link_index) = self.device_index
+                && network.prefix_len() == network.max_prefix_len()
+                && !state.has_address(network.addr())
+            {
+                self.addresses.push(Address {
+                    link_index,
+                    ip: network.addr(),
+                });
+            }
+        }
+    }
+
+    fn add_rules(
+        &mut self,
+        options: &HostOptions,
+        policy: &RoutingPolicy,
+        state: &State,
+        family: Family,
+    ) {
+        let mut add_rule = |offset, action, selector| {
+            let rule = Rule {
+                family,
+                priority: policy.priority + offset,
+                action,
+                selector,
+            };
+            if !self.rules.contains(&rule) {
+                self.rules.push(rule);
+            }
+        };
+        let last_offset = RULE_PRIORITY_COUNT - 1;
+        add_rule(last_offset, Action::Nop, Selector::default());
+        for selector in list_exemptions(options, policy, state, family) {
+            add_rule(0, Action::Goto(policy.priority + last_offset), selector);
+        }
+        // While the LAN is down, its packets would otherwise follow the default route, unencrypted.
+        for (offset, action) in [(1, Action::LookupSpecific), (2, Action::Unreachable)] {
+            let input_interface = Some(options.interface.clone());
+            add_rule(
+                offset,
+                action,
+                Selector {
+                    input_interface,
+                    ..Selector::default()
+                },
+            );
+        }
+        add_rule(3, Action::Lookup(policy.table), Selector::default());
+    }
+}
+
+/// The packets that bypass the tunnel. They are selected without a firewall mark, so the check of `rp_filter`
+/// gives each reply the same route.
+fn list_exemptions(
+    options: &HostOptions,
+    policy: &RoutingPolicy,
+    state: &State,
+    family: Family,
+) -> Vec<Selector> {
+    let mut selectors = Vec::new();
+    for uplink in &policy.uplinks {
+        if let Uplink::Interface(name) = uplink
+            && let Some(name) = state
+                .find_link(name)
+                .map(|link| link.name.clone())
+                .or_else(|| accept_short_name(name))
+        {
+            selectors.push(Selector {
+                output_interface: Some(name),
+                ..Selector::default()
+            });
+        }
+    }
+    let tunnel_source = select_source(options, state, family);
+    for ip in list_uplink_addresses(policy, state)
+        .into_iter()
+        .filter(|ip| Family::from(*ip) == family)
+    {
+        let create_selector = |port| Selector {
+            input_interface: Some("lo".into()),
+            source: Some(ip),
+            destination_port: Some(port),
+            ..Selector::default()
+        };
+        for (_, port) in &policy.gateways {
+            selectors.push(Selector {
+                is_udp: true,
+                ..create_selector(*port)
+            });
+        }
+        if policy.gateways.iter().any(|(ip, _)| ip.is_none()) {
+            // Other programs' lookups can get this source if the tunnel has no other, or while an IPv6 route refuses.
+            // Only then is the user named, since `rp_filter` checks replies as root.
+            let is_shared =
+                family == Family::Ipv6 || tunnel_source.is_none_or(|source| source == ip);
+            selectors.push(Selector {
+                user_id: is_shared.then_some(policy.user_id),
+                ..create_selector(DNS_PORT)
+            });
+        }
+    }
+    selectors
+}
+
+/// `name`, if it fits `IFNAMSIZ`. A rule can name such an interface before it exists.
+fn accept_short_name(name: &str) -> Option<String> {
+    (name.len() < 16).then(|| name.to_owned())
+}
+
+fn list_uplink_addresses(policy: &RoutingPolicy, state: &State) -> Vec<IpAddr> {
+    let mut ips = Vec::new();
+    for uplink in &policy.uplinks {
+        match uplink {
+            Uplink::Address(ip) => ips.push(ip.to_canonical()),
+            Uplink::Interface(name) => {
+                let index = state.find_link(name).map(|link| link.index);
+                let addresses = state
+                    .addresses
+                    .iter()
+                    .filter(|address| Some(address.link_index) == index);
+                ips.extend(addresses.map(|address| address.ip));
+            }
+        }
+    }
+    ips
+}
+
+/// The source of the host's own packets: an address in the local networks, or else one that is no uplink's,
+/// which address translation may map to them.
+fn select_source(options: &HostOptions, state: &State, family: Family) -> Option<IpAddr> {
+    let ips = state.addresses.iter().map(|address| address.ip);
+    let mut ips = ips.filter(|ip| Family::from(*ip) == family);
+    let is_local = |ip: &IpAddr| {
+        options
+            .local_networks
+            .iter()
+            .any(|network| network.contains(ip))
+    };
+    ips.clone().find(is_local).or_else(|| {
+        let uplink_addresses = list_uplink_addresses(options.policy.as_ref()?, state);
+        ips.find(|ip| !uplink_addresses.contains(ip))
+    })
+}
+
+/// The main table's routes to the networks of the host's own addresses. Routes that a DHCP server adds to other
+/// networks are not among them.
+fn list_attached_routes<'a>(
+    options: &'a HostOptions,
+    state: &'a State,
+) -> impl Iterator<Item = &'a Route> {
+    state.routes.iter().filter(move |route| {
+        let Target::Link(index) = route.target else {
+            return false;
+        };
+        let is_inside = |address: &Address| {
+            address.link_index == index && route.destination.contains(&address.ip)
+        };
+        route.table == MAIN_TABLE
+            && route.destination.prefix_len() > 0
+            && (state.links.iter()).any(|link| {
+                link.index == index && link.has_carrier && link.name != options.interface
+            })
+            && state.addresses.iter().any(is_inside)
+    })
+}
+
+/// Describes each attached network that has addresses of a remote network.
+pub fn list_overlaps(options: &HostOptions, state: &State) -> Vec<String> {
+    let mut overlaps = Vec::new();
+    for route in list_attached_routes(options, state) {
+        let link = state
+            .links
+            .iter()
+            .find(|link| Target::Link(link.index) == route.target);
+        let (local, name) = (route.destination, link.map_or("", |link| &link.name));
+        for remote in &options.remote_networks {
+            let effect = match (remote.contains(&local), local.contains(remote)) {
+                (true, _) => format!("packets for {local} stay local"),
+                (false, true) => format!("packets for {remote} enter the tunnel"),
+                (false, false) => continue,
+            };
+            overlaps.push(format!(
+                "the tunnelled network {remote} overlaps {local} on interface {name:?}; {effect}"
+            ));
+        }
+    }
+    overlaps
+}
+
+/// Worse than any other route's, and specific to the interface, so that each tunnel on a host knows its own.
+fn compute_refusal_metric(options: &HostOptions) -> u32 {
+    let hash = (options.interface.bytes()).fold(0u16, |hash, byte| {
+        hash.wrapping_mul(31).wrapping_add(byte.into())
+    });
+    4_000_000_000 + u32::from(hash)
+}
+
+fn create_route(table: u32, destination: IpNet, target: Target, metric: u32) -> Route {
+    Route {
+        table,
+        destination,
+        target,
+        metric,
+        source: None,
+        has_kernel_protocol: true,
+    }
+}

@@ -1,0 +1,53 @@
+//! Names the kernel's settings that keep packets from the tunnel. It changes none.
+
+use std::collections::BTreeSet;
+
+use ipnet::IpNet;
+
+use super::HostOptions;
+use super::kernel::{Family, State};
+
+pub fn list_problems(options: &HostOptions, state: &State) -> Vec<String> {
+    let mut problems = Vec::new();
+    // A device that does not exist yet will get the default settings.
+    let device = state
+        .find_link(&options.interface)
+        .map_or("default", |link| &link.name);
+    for family in BTreeSet::from_iter(options.remote_networks.iter().map(Family::from)) {
+        let (name, is_forwarding) = match family {
+            Family::Ipv4 => (
+                "net.ipv4.ip_forward",
+                is_set("ipv4/ip_forward") || is_set(&format!("ipv4/conf/{device}/forwarding")),
+            ),
+            Family::Ipv6 => (
+                "net.ipv6.conf.all.forwarding",
+                is_set("ipv6/conf/all/forwarding"),
+            ),
+        };
+        let needs_forwarding = |network: &&IpNet| {
+            Family::from(*network) == family && !is_own_address(options, state, network)
+        };
+        if let (false, Some(network)) = (
+            is_forwarding,
+            options.local_networks.iter().find(needs_forwarding),
+        ) {
+            problems.push(format!("{name} is 0, so forwarding is off, and other hosts in {network} cannot use the tunnel"));
+        }
+        if family == Family::Ipv6 && is_set(&format!("ipv6/conf/{device}/disable_ipv6")) {
+            problems.push(format!(
+                "net.ipv6.conf.{device}.disable_ipv6 is 1, so the tunnel can have no IPv6 route"
+            ));
+        }
+    }
+    problems
+}
+
+/// Whether `network` is a single address that this host has, or that its device gets.
+fn is_own_address(options: &HostOptions, state: &State, network: &IpNet) -> bool {
+    network.prefix_len() == network.max_prefix_len()
+        && (options.policy.is_some() || state.has_address(network.addr()))
+}
+
+fn is_set(path: &str) -> bool {
+    std::fs::read_to_string(format!("/proc/sys/net/{path}")).is_ok_and(|value| value.trim() != "0")
+}

@@ -1,0 +1,297 @@
+//! The routes and rules, as a kernel applies them.
+
+#[path = "../../../trenza/tests/endpoints/namespace.rs"]
+#[allow(dead_code)]
+mod namespace;
+
+mod namespaces {
+    use std::process::Command;
+    use std::time::{Duration, Instant};
+
+    use super::namespace::Namespace;
+    use crate::host::*;
+
+    /// A vehicle's router, with a LAN and two uplinks.
+    fn create_router() -> Namespace {
+        let router = Namespace::new();
+        router.run_script(
+            "ip link set lo up
+            echo 1 > /proc/sys/net/ipv4/ip_forward; echo 1 > /proc/sys/net/ipv6/conf/all/forwarding
+            for name in wwan0 wwan1 lan0; do
+                ip link add $name up type veth peer $name-peer; ip link set $name-peer up
+            done
+            ip address add 100.64.0.2/24 dev wwan0; ip address add 2001:db8::2/64 dev wwan0 nodad
+            ip address add 100.64.1.2/24 dev wwan1
+            ip address add 10.64.0.17/28 dev lan0; ip address add fd00:64::1/64 dev lan0 nodad
+            ip route add default via 100.64.0.1 metric 1; ip route add default via 2001:db8::1
+            ip route add default via 100.64.1.1 table 101; ip rule add from 100.64.1.2 table 101",
+        );
+        router
+    }
+
+    fn create_options(routes: &[&str], gateway: Option<&str>) -> HostOptions {
+        let parse = |texts: &[&str]| texts.iter().map(|text| text.parse().unwrap()).collect();
+        HostOptions {
+            interface: "trenza0".into(),
+            remote_networks: parse(routes),
+            local_networks: parse(&["10.64.0.16/28", "fd00:64::/64"]),
+            policy: Some(RoutingPolicy {
+                table: 7470,
+                priority: 7470,
+                uplinks: vec![
+                    Uplink::Interface("wwan0".into()),
+                    Uplink::Address([100, 64, 1, 2].into()),
+                ],
+                gateways: vec![(gateway.map(|text| text.parse().unwrap()), 4433)],
+                user_id: 1234,
+            }),
+        }
+    }
+
+    fn start_host(router: &Namespace, options: &HostOptions) -> Host {
+        router.enter(|| Host::start(options.clone(), 2)).unwrap().0
+    }
+
+    fn run_script(router: &Namespace, script: &str) -> String {
+        let output = router.enter(|| Command::new("sh").args(["-c", script]).output().unwrap());
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    /// Waits until the output of `ip route get QUERY` contains `expected`.
+    #[track_caller]
+    fn expect_route(router: &Namespace, query: &str, expected: &str) {
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while let output = run_script(router, &format!("ip route get {query}"))
+            && !output.contains(expected)
+        {
+            assert!(
+                Instant::now() < deadline,
+                "{query}: no {expected:?} in {output}{}",
+                dump_tables(router)
+            );
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+
+    fn dump_tables(router: &Namespace) -> String {
+        let filter = "grep -v 'table local\\|fe80::/64'";
+        run_script(
+            router,
+            &format!("ip rule; ip -6 rule; ip route show table all | {filter}"),
+        )
+    }
+
+    const FROM_LAN: &str = "from 10.64.0.18 iif lan0";
+    const REFUSED: &str = "No route to host";
+
+    #[test]
+    #[ignore = "needs root"]
+    fn a_stopped_tunnel_refuses_its_traffic_until_it_is_unblocked() {
+        let router = create_router();
+        let initial = dump_tables(&router);
+        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"], Some("192.0.2.1"));
+        let queries = [
+            "10.20.0.5",
+            &format!("10.20.0.5 {FROM_LAN}"),
+            "10.20.0.5 from 100.64.1.2",
+            "fd00:20::5",
+        ];
+        let expect_routes = |expected| {
+            queries
+                .iter()
+                .for_each(|query| expect_route(&router, query, expected))
+        };
+        router.enter(|| block_networks(&options)).unwrap();
+        expect_routes(REFUSED);
+
+        let host = start_host(&router, &options);
+        expect_routes("dev trenza0");
+        expect_route(&router, "10.20.0.5", "src 10.64.0.17");
+        expect_route(&router, "fd00:20::5", "src fd00:64::1");
+        expect_route(&router, "10.20.1.5", "dev wwan0");
+        assert_eq!(host.get_status(), HostStatus::default());
+        assert!(matches!(
+            router.enter(|| Host::start(options.clone(), 1)),
+            Err(HostError::InUse(_))
+        ));
+        assert!(matches!(
+            router.enter(|| unblock_networks(&options)),
+            Err(HostError::InUse(_))
+        ));
+
+        drop(host);
+        expect_routes(REFUSED);
+        router.enter(|| unblock_networks(&options)).unwrap();
+        assert_eq!(dump_tables(&router), initial);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn outer_packets_and_lookups_bypass_a_default_route_under_strict_rp_filter() {
+        let router = create_router();
+        router.run_script("echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter");
+        let _host = start_host(&router, &create_options(&["0.0.0.0/0", "::/0"], None));
+        for (query, expected) in [
+            ("192.0.2.1 oif wwan0", "via 100.64.0.1"),
+            ("2001:db8:1::1 oif wwan0", "via 2001:db8::1"),
+            (
+                "192.0.2.1 from 100.64.1.2 ipproto udp dport 4433",
+                "via 100.64.1.1",
+            ),
+            (
+                "192.0.2.53 from 100.64.1.2 ipproto udp dport 53",
+                "via 100.64.1.1",
+            ),
+            ("192.0.2.1 ipproto udp dport 4433", "dev trenza0"),
+            ("192.0.2.53 ipproto udp dport 53", "dev trenza0"),
+            (
+                "2001:db8:1::53 from 2001:db8::2 ipproto udp dport 53",
+                "dev trenza0",
+            ),
+            (
+                "192.0.2.1 from 10.64.0.18 iif lan0 ipproto udp dport 4433",
+                "dev trenza0",
+            ),
+            ("10.64.0.18", "dev lan0"),
+            ("fd00:64::2", "dev lan0"),
+            ("100.64.0.1", "dev wwan0"),
+            ("10.64.0.18 from 192.0.2.7 iif trenza0", "dev lan0"),
+        ] {
+            expect_route(&router, query, expected);
+        }
+        // A new lease changes the exempt source.
+        router.run_script("ip address add 100.64.9.2/24 dev wwan0");
+        expect_route(
+            &router,
+            "192.0.2.1 from 100.64.9.2 ipproto udp dport 4433",
+            "dev wwan0",
+        );
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn an_attached_network_stays_local_only_while_it_is_attached() {
+        let router = create_router();
+        let host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        let query = format!("10.20.0.5 {FROM_LAN}");
+        // A DHCP server's classless route, or a carrier's large network, attracts nothing.
+        router
+            .run_script("ip route add 10.20.0.0/25 dev wwan0; ip address add 10.0.0.2/8 dev wwan1");
+        router.run_script("ip address add 10.20.0.130/25 dev wwan1");
+        expect_route(&router, "10.20.0.131", "dev wwan1");
+        expect_route(&router, &query, "dev trenza0");
+        router.run_script("ip route del 10.20.0.0/25; ip address add 10.20.0.2/24 dev wwan1");
+        expect_route(&router, &query, "dev wwan1");
+        let warnings = host.get_status().warnings;
+        let expected = "10.20.0.0/24 overlaps 10.20.0.0/24 on interface \"wwan1\"";
+        assert!(
+            warnings.len() == 3 && warnings.concat().contains(expected),
+            "{warnings:?}"
+        );
+        drop(host);
+        router.run_script("ip address flush dev wwan1");
+        expect_route(&router, &query, REFUSED);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn packets_for_a_lan_that_is_down_do_not_follow_the_default_route() {
+        let router = create_router();
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        router.run_script("ip link set lan0 down");
+        expect_route(
+            &router,
+            "10.64.0.18 from 10.20.0.5 iif trenza0",
+            "unreachable",
+        );
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn whatever_another_program_removes_is_restored() {
+        let router = create_router();
+        let host = start_host(
+            &router,
+            &create_options(&["10.20.0.0/24", "fd00:20::/64"], None),
+        );
+        let expected = dump_tables(&router);
+        for script in [
+            "for priority in 7473 7470 7474; do ip rule del priority $priority; done",
+            "ip route flush table 7470; ip -6 route flush table 7470",
+            "ip link set trenza0 down",
+        ] {
+            let count = host.get_status().restore_count;
+            router.run_script(script);
+            let sort_lines =
+                |text: &str| std::collections::BTreeSet::from_iter(text.lines().map(str::to_owned));
+            let deadline = Instant::now() + Duration::from_secs(20);
+            while sort_lines(&dump_tables(&router)) != sort_lines(&expected)
+                || host.get_status().error.is_some()
+            {
+                assert!(
+                    Instant::now() < deadline,
+                    "{script}: {:?} {}",
+                    host.get_status(),
+                    dump_tables(&router)
+                );
+            }
+            assert!(host.get_status().restore_count > count, "{script}");
+        }
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn the_main_table_refuses_while_the_rules_are_missing() {
+        let router = create_router();
+        let options = create_options(&["10.20.0.0/24"], Some("192.0.2.1"));
+        router.enter(|| block_networks(&options)).unwrap();
+        router.run_script("ip rule del priority 7473");
+        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), REFUSED);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn a_restart_with_other_routes_releases_the_old_ones_and_adds_a_lone_address() {
+        let router = create_router();
+        drop(start_host(
+            &router,
+            &create_options(&["10.20.0.0/24"], Some("192.0.2.1")),
+        ));
+        let mut options = create_options(&["10.21.0.0/24", "fd00:21::/64"], Some("192.0.2.1"));
+        options.local_networks = vec![
+            "10.64.1.1/32".parse().unwrap(),
+            "fd00:65::1/128".parse().unwrap(),
+        ];
+        let _host = start_host(&router, &options);
+        expect_route(&router, "10.20.0.5", "dev wwan0");
+        expect_route(&router, "10.21.0.5", "src 10.64.1.1");
+        expect_route(&router, "fd00:21::5", "src fd00:65::1");
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn two_hubs_on_one_host_use_the_main_table_and_name_missing_forwarding() {
+        let router = create_router();
+        router.run_script("echo 0 > /proc/sys/net/ipv4/ip_forward");
+        let options = HostOptions {
+            policy: None,
+            ..create_options(&["10.128.0.0/10"], None)
+        };
+        let first = start_host(&router, &options);
+        let _second = start_host(
+            &router,
+            &HostOptions {
+                interface: "trenza1".into(),
+                ..options
+            },
+        );
+        expect_route(&router, "10.128.0.1", "dev trenza0 src 10.64.0.17");
+        assert!(first.get_status().warnings[0].contains("net.ipv4.ip_forward"));
+        drop(first);
+        expect_route(&router, "10.128.0.1", "dev trenza1");
+        assert_eq!(
+            run_script(&router, "cat /proc/sys/net/ipv4/ip_forward"),
+            "0\n"
+        );
+    }
+}
