@@ -48,6 +48,8 @@ use crate::relay::{TrafficCounters, tcp};
 
 /// A service counts as unavailable for this long after a connection to it has failed.
 const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
+/// Flow control can hold back the end of a stream that has this many unread bytes.
+const MIN_STREAM_WINDOW: u64 = 15 << 10;
 
 /// The limits that all streams of one vehicle share.
 pub struct Vehicle {
@@ -112,12 +114,13 @@ impl Service {
             tokio::select! {
                 biased;
                 error = wait_for_failure(send, receive) => Err(error),
-                result = self.connect_tcp(origin) => result,
+                result = self.connect_tcp(origin, receive) => result,
                 never = self.monitor.report_connect_delay(&origin.vehicle),
                     if origin.class == ClassName::Realtime => match never {},
             }
         })
         .await?;
+        let has_message = may_hold_message(receive, origin.class);
         // Boxed so that the tasks of other classes keep no room for it.
         let monitor = (origin.class == ClassName::Realtime)
             .then(|| ReadDelay::new(&socket.stream).ok())
@@ -126,7 +129,7 @@ impl Service {
         let result = tokio::select! {
             biased;
             result = tcp::relay(&socket, send, receive) => result,
-            error = wait_until_unreachable(&socket, slot, origin.class) => {
+            error = wait_until_unreachable(&socket, slot, origin.class, has_message) => {
                 self.record_attempt(Err(error))
             }
             Some(never) = OptionFuture::from(monitor) => match never {},
@@ -174,11 +177,16 @@ impl Service {
         )?)
     }
 
-    async fn connect_tcp(&self, origin: &Origin) -> Result<(Arc<ProgramSocket>, WindowSlot)> {
+    async fn connect_tcp(
+        &self,
+        origin: &Origin,
+        receive: &impl ByteReceiver,
+    ) -> Result<(Arc<ProgramSocket>, WindowSlot)> {
         let monitor = Arc::clone(&self.monitor);
         let report_overload = move |is_overloaded| monitor.set_overloaded(is_overloaded);
-        let connection =
-            (self.dialer).connect_tcp(&origin.vehicle.name, origin.class.into(), report_overload);
+        let (name, priority) = (&origin.vehicle.name, origin.class.into());
+        let has_message = || may_hold_message(receive, origin.class);
+        let connection = (self.dialer).connect_tcp(name, priority, report_overload, has_message);
         let (socket, slot) = self.record_attempt(connection.await)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
         let header = self.build_proxy_header(origin, slot.address)?;
@@ -205,6 +213,16 @@ impl Service {
         let failure_time = refusal_time.max(*self.failure_time.lock().unwrap());
         failure_time.is_none_or(|time| time.elapsed() >= UNAVAILABLE_DURATION)
             && !self.monitor.get_state().diverts_connections()
+    }
+}
+
+/// Whether the client may have written and closed, so that it would not see a reset. A feed with a
+/// backlog counts as open, because only a reset moves it to another instance of its service.
+fn may_hold_message(receive: &impl ByteReceiver, class: ClassName) -> bool {
+    match receive.count_unread_bytes() {
+        0 => false,
+        MIN_STREAM_WINDOW.. if class != ClassName::Realtime => true,
+        _ => receive.has_received_end(),
     }
 }
 

@@ -44,6 +44,14 @@ impl ByteReceiver for PlainReceiver<'_> {
         ByteReceiver::failed(self.receive)
     }
 
+    fn count_unread_bytes(&self) -> u64 {
+        self.receive.count_unread_bytes()
+    }
+
+    fn has_received_end(&self) -> bool {
+        self.receive.has_received_end()
+    }
+
     fn create_pause_guard(&self) -> PauseGuard {
         self.guard.clone()
     }

@@ -24,6 +24,10 @@ pub trait ByteReceiver: Send + Sync {
 
     fn failed(&self) -> impl Future<Output = anyhow::Error> + Send;
 
+    fn count_unread_bytes(&self) -> u64;
+
+    fn has_received_end(&self) -> bool;
+
     fn create_pause_guard(&self) -> PauseGuard;
 
     fn set_sink(&mut self, sink: &Arc<impl StreamSink + 'static>);
@@ -95,6 +99,14 @@ impl ByteReceiver for RecvStream {
         self.failed().await.into()
     }
 
+    fn count_unread_bytes(&self) -> u64 {
+        self.count_unread_bytes()
+    }
+
+    fn has_received_end(&self) -> bool {
+        self.has_received_end()
+    }
+
     fn create_pause_guard(&self) -> PauseGuard {
         self.connection().create_pause_guard()
     }
@@ -141,6 +153,14 @@ impl ByteReceiver for resumable::Receiver {
 
     async fn failed(&self) -> anyhow::Error {
         self.failed().await.into()
+    }
+
+    fn count_unread_bytes(&self) -> u64 {
+        self.count_unread_bytes()
+    }
+
+    fn has_received_end(&self) -> bool {
+        self.has_received_end()
     }
 
     fn create_pause_guard(&self) -> PauseGuard {

@@ -7,6 +7,7 @@ mod inbound;
 mod outbound;
 mod socket;
 
+use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
@@ -37,6 +38,9 @@ use super::stream::{ByteReceiver, ByteSender, confirm_stream};
 /// Ends a stream whose sender's program has closed, and so cannot take the bytes that came for it.
 /// Unlike after an abort, the receiver first delivers that program's bytes, which have all arrived.
 const SENDER_CLOSED_CODE: u64 = 8;
+/// How long a complete message waits for a route or a service. Its client may have closed, and
+/// would not see a reset. An open stream survives an outage of the same length.
+pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const CHUNK_LENGTH: usize = 32 << 10;
 /// A message up to this length is read in one call, and held in memory if its stream is blocked.
 const MESSAGE_LENGTH: usize = 1024;
@@ -46,6 +50,8 @@ const MAX_DISCARDED_LENGTH: usize = 64 << 20;
 const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay between two checks of a stream whose bytes precede a reset.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// The delay between the answer to a ping and the next ping, while bytes precede a reset.
+const PING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Creates a socket whose peer gets a reset if the process dies or drops it, until [`relay`] has
 /// finished. Accepted sockets inherit these options from a listening one.
@@ -93,6 +99,8 @@ pub async fn relay(
         () = socket.wait_until(|each| {
             is_closed_and_delivered(each) && each.inbound == Inbound::Truncated
         }) => Err(io::Error::from(ErrorKind::BrokenPipe).into()),
+        // This comes last, so that the first ping follows the bytes that the stream takes at once.
+        never = report_answers(socket, &guard.pause_guard) => match never {},
     };
     let result = match result {
         Ok(((), outbound_result)) => close_socket(socket, outbound_result).await,
@@ -109,6 +117,21 @@ pub async fn relay(
         receive.stop(code);
     }
     result
+}
+
+/// Pings the stream's peer while bytes precede a reset. The stream's own calls report its failure.
+async fn report_answers(socket: &ProgramSocket, peer: &PauseGuard) -> Infallible {
+    let needs_answers = |each: &Directions| each.outbound.needs_answers();
+    socket.wait_until(needs_answers).await;
+    // Boxed so that the task of an idle connection keeps no room for it.
+    Box::pin(async {
+        while socket.inspect(needs_answers) && peer.ping_peer().await.is_ok() {
+            socket.update(|each| each.outbound.handle_answer(Instant::now()));
+            tokio::time::sleep(PING_INTERVAL).await;
+        }
+    })
+    .await;
+    pending().await
 }
 
 /// Waits until the program's kernel has acknowledged every byte. Linux discards the unsent bytes of
@@ -213,12 +236,10 @@ async fn deliver_end(socket: &ProgramSocket, send: &mut impl ByteSender) -> Resu
     }
     let report_progress = async {
         (socket.wait_until(|each| matches!(each.outbound.state(), State::Flushing { .. }))).await;
-        let mut length = send.count_unacknowledged_bytes();
-        while length > 0 && socket.inspect(|each| each.outbound.state() != State::Closed) {
+        while report_backlog(socket, send) > 0
+            && socket.inspect(|each| each.outbound.state() != State::Closed)
+        {
             tokio::time::sleep(FLUSH_CHECK_INTERVAL).await;
-            if std::mem::replace(&mut length, send.count_unacknowledged_bytes()) > length {
-                socket.update(|each| each.outbound.handle_progress(Instant::now()));
-            }
         }
         has_fin
     };
@@ -244,9 +265,24 @@ async fn transfer_message(
     };
     let mut length = 0;
     while length < message.len() {
-        length += send.write(&message[length..]).await?;
+        let state = socket.inspect(|each| each.outbound.state());
+        tokio::select! {
+            biased;
+            result = send.write(&message[length..]) => length += result?,
+            () = socket.wait_until(|each| each.outbound.state() != state) => {
+                report_backlog(socket, send);
+            }
+        }
     }
     Ok(Some(length))
+}
+
+/// Returns the length of the stream's backlog. A blocked writer calls it at each answer of the peer,
+/// because a stream wakes its writer only after many acknowledgments.
+fn report_backlog(socket: &ProgramSocket, send: &impl ByteSender) -> u64 {
+    let length = send.count_unacknowledged_bytes();
+    socket.update(|each| each.outbound.handle_backlog(Instant::now(), length));
+    length
 }
 
 fn read_message(socket: &ProgramSocket) -> Option<Vec<u8>> {
@@ -275,7 +311,11 @@ fn poll_transfer_backlog(
     let length = match socket.stream.poll_peek(context, &mut chunk) {
         Poll::Ready(Ok(0)) => return Poll::Ready(Ok(Some(0))),
         Poll::Ready(Ok(_)) if socket.inspect(|each| each.outbound.may_forward()) => {
-            ready!(pin!(send.write(chunk.filled())).poll(context))?
+            let poll = pin!(send.write(chunk.filled())).poll(context);
+            if poll.is_pending() && socket.inspect(|each| each.outbound.needs_answers()) {
+                report_backlog(socket, send);
+            }
+            ready!(poll)?
         }
         Poll::Ready(Err(_)) => {
             socket.record_reset();

@@ -24,23 +24,26 @@ pub async fn wait_until_unreachable(
     socket: &ProgramSocket,
     mut slot: WindowSlot,
     class: ClassName,
+    has_message: bool,
 ) -> io::Error {
     if socket.wait_for_first_segment().now_or_never().is_none() {
         slot.set_held(false);
         socket.wait_for_first_segment().await;
     }
     // Boxed so that the task of an idle connection keeps no room for it.
-    match Box::pin(wait_for_confirmation(socket, slot, class)).await {
+    match Box::pin(wait_for_confirmation(socket, slot, class, has_message)).await {
         Ok(()) => wait_for_silence(socket, class).await,
         Err(error) => error,
     }
 }
 
 /// While the service accepts other connections, retransmissions only show that its queue is full.
+/// A complete message waits in any case, for as long as its handshake can be completed.
 async fn wait_for_confirmation(
     socket: &ProgramSocket,
     mut slot: WindowSlot,
     class: ClassName,
+    has_message: bool,
 ) -> io::Result<()> {
     let start = Instant::now();
     while !socket.check_confirmation() {
@@ -48,7 +51,8 @@ async fn wait_for_confirmation(
         let rto = Duration::from_micros(info.tcpi_rto.into());
         let segment_age = Duration::from_millis(info.tcpi_last_data_sent.into());
         slot.set_held(rto <= segment_age + MAX_RESERVATION_DURATION);
-        if !slot.is_service_accepting() || start.elapsed() >= CONFIRMATION_TIMEOUT {
+        if !(has_message || slot.is_service_accepting()) || start.elapsed() >= CONFIRMATION_TIMEOUT
+        {
             check_retransmissions(&info, class)?;
         }
         tokio::time::sleep(

@@ -13,7 +13,6 @@ use trenza_proto::Instant;
 use trenza_proto::resumable::StreamError;
 
 use super::driver::{Driver, State, convert_instant, read_clock};
-use super::halves::wait_for_end;
 use crate::{ConnectionError, RecvStream};
 
 type Confirmation = Pin<Box<dyn Future<Output = Result<(), ConnectionError>> + Send>>;
@@ -67,7 +66,17 @@ impl Driver {
             stream.request_confirmation(now);
             now
         });
-        wait_for_end(self, |stream| stream.poll_confirmation(time)).await
+        poll_fn(|context| {
+            let mut state = self.lock();
+            let poll = state.stream.poll_confirmation(time);
+            if poll.is_pending() {
+                state.add_end_waiter(context.waker());
+                // The answer that a pause awaits wakes this task too.
+                state.unconfirmed_pause_end.get_or_insert(time);
+            }
+            poll
+        })
+        .await
     }
 }
 

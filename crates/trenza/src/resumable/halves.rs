@@ -247,10 +247,7 @@ impl Receiver {
     }
 }
 
-pub(super) async fn wait_for_end<T>(
-    driver: &Driver,
-    check: impl Fn(&Stream<Pipe>) -> Poll<T>,
-) -> T {
+async fn wait_for_end<T>(driver: &Driver, check: impl Fn(&Stream<Pipe>) -> Poll<T>) -> T {
     poll_fn(|context| {
         let mut state = driver.lock();
         let poll = check(&state.stream);

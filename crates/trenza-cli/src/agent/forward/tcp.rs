@@ -1,23 +1,19 @@
 //! The connections of a `tcp_listen` forward, from their accept until they have a stream.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, bail};
 use tokio::net::TcpListener;
 use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
-use trenza_forward::relay::tcp::{ClientTable, ProgramSocket, relay};
+use trenza_forward::relay::tcp::{ClientTable, MESSAGE_TIMEOUT, ProgramSocket, relay};
 use trenza_linux::listener::accept_with_retry;
 use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request, Stream};
 
 use super::Forward;
 use super::feed::FeedFlow;
 use crate::agent::dialer::ACQUIRE_TIMEOUT;
-
-/// How long a complete message waits for a gateway or a connector. Its client may have closed, and
-/// would not see a reset. An open stream survives an outage of the same length.
-const MESSAGE_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Forward {
     pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {

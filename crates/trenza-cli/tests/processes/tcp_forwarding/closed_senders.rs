@@ -153,8 +153,7 @@ fn a_complete_message_waits_for_a_gateway_for_longer_than_an_open_connection() {
 }
 
 #[test]
-#[should_panic(expected = "complete messages were dropped")]
-fn known_issue_complete_messages_wait_for_a_service_that_stops_accepting() {
+fn complete_messages_wait_for_a_service_that_stops_accepting() {
     let mut testbed = create_clean_testbed(1, 1, 1);
     let forward = add_extra_forward(&mut testbed);
     let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
@@ -184,5 +183,52 @@ fn known_issue_complete_messages_wait_for_a_service_that_stops_accepting() {
     for _ in 0..20 {
         let (server, _) = retry_interrupted(|| listener.accept()).unwrap();
         assert_eq!(read_to_end(&server), b"message");
+    }
+}
+
+/// The service hangs with a full accept queue, is stopped, and listens again a second later.
+#[test]
+fn complete_messages_outlast_the_restart_of_a_hung_service_in_order() {
+    for has_connector in [false, true] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let forward = add_extra_forward(&mut testbed);
+        let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
+        let address = listener.local_addr().unwrap();
+        SockRef::from(&listener).listen(0).unwrap();
+        let _queued = connect(address);
+        let service = toml! {
+            [[services]]
+            name = "extra"
+            tcp = (address.to_string())
+        };
+        if has_connector {
+            testbed.add_connectors(1).unwrap();
+            testbed.add_connector_service("extra").unwrap();
+            testbed.connectors[0].merge_config(service).unwrap();
+        } else {
+            testbed.gateways[0].merge_config(service).unwrap();
+        }
+        testbed.start().unwrap();
+        // The last one exceeds a stream's window, which hides its end.
+        let messages = [10, 2000, 600_000].map(generate_bytes);
+        for message in &messages {
+            connect(forward).write_all(message).unwrap();
+            std::thread::sleep(Duration::from_millis(200));
+        }
+        let mut open_client = connect(forward);
+        open_client.write_all(b"request").unwrap();
+        assert_read_reset(&open_client);
+        drop(listener);
+        std::thread::sleep(Duration::from_secs(1));
+
+        let listener = TcpListener::bind(address).unwrap();
+        (SockRef::from(&listener).set_read_timeout(Some(WAIT_TIMEOUT))).unwrap();
+        for message in &messages {
+            let (server, _) = retry_interrupted(|| listener.accept()).unwrap();
+            assert!(
+                read_to_end(&server) == *message,
+                "has_connector {has_connector}"
+            );
+        }
     }
 }

@@ -2,12 +2,13 @@
 
 use std::thread::sleep;
 
-use trenza_emulator::Direction;
+use trenza_emulator::{Direction, LinkConfig};
+use trenza_testbed::{LinkSpec, TestbedConfig};
 
 use super::aborts::{abort_socket, start_testbed};
 use super::*;
 use crate::pauses::{pause_node, write_request};
-use crate::support::set_outages;
+use crate::support::{PROGRAM, set_outages};
 
 /// The service responds in an outage, which ends `remaining_outage` after its close.
 fn assert_response_precedes_reset(close_delay: Duration, remaining_outage: Duration) {
@@ -32,14 +33,12 @@ fn assert_response_precedes_reset(close_delay: Duration, remaining_outage: Durat
 }
 
 #[test]
-#[should_panic(expected = "the response was dropped")]
-fn known_issue_a_response_precedes_its_reset_after_a_long_stall() {
+fn a_response_precedes_its_reset_after_a_long_stall() {
     assert_response_precedes_reset(Duration::ZERO, Duration::from_secs(6));
 }
 
 #[test]
-#[should_panic(expected = "the response was dropped")]
-fn known_issue_a_response_precedes_the_reset_of_a_late_close() {
+fn a_response_precedes_the_reset_of_a_late_close() {
     assert_response_precedes_reset(Duration::from_millis(1200), Duration::from_millis(800));
 }
 
@@ -57,5 +56,53 @@ fn a_half_closed_response_precedes_its_reset_after_a_short_pause() {
 
         node.send_signal(Signal::CONT).unwrap();
         assert_eq!(read_to_end(&open.client), b"request");
+    }
+}
+
+#[test]
+fn a_response_precedes_its_reset_on_a_congested_satellite_link() {
+    let link = LinkConfig::new(500_000, 500_000, Duration::from_millis(650));
+    let mut testbed = Testbed::new(TestbedConfig {
+        program: PROGRAM.into(),
+        gateway_count: 1,
+        vehicle_count: 1,
+        links: vec![LinkSpec {
+            name: "satellite",
+            backup: false,
+            config: link.with_channels(|channel| channel.loss_probability = 0.02),
+        }],
+        seed: 1,
+    })
+    .unwrap();
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    let response = generate_bytes(30_000);
+    let clients = [(); 12].map(|()| {
+        let mut client = testbed.dial(0, Service::Records).unwrap();
+        client.write_all(b"unread").unwrap();
+        client
+    });
+    for _ in &clients {
+        let mut server = testbed.accept(Service::Records).unwrap();
+        server.peek(&mut [0]).unwrap();
+        server.write_all(&response).unwrap();
+    }
+    for mut client in clients {
+        let mut bytes = Vec::new();
+        let error = client.read_to_end(&mut bytes).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+        assert!(bytes == response, "{} bytes have arrived", bytes.len());
+    }
+}
+
+#[test]
+fn a_client_that_does_not_read_gets_the_reset_of_a_response() {
+    for has_connector in [false, true] {
+        let testbed = start_testbed(has_connector);
+        let open = testbed.connect(0, Service::Records).unwrap();
+        assert_delivery(&open.client, &open.server);
+        write_until_blocked(&open.server);
+        abort_socket(open.server);
+        wait_until("the reset", || open.client.take_error().unwrap().is_some());
     }
 }

@@ -16,15 +16,21 @@ use trenza_linux::descriptors::{Priority, check_descriptor};
 use super::queue::{AttemptResult, ConnectionQueue, Failure};
 use super::sources::Sources;
 use super::{CONNECT_TIMEOUT, ServiceDialer, hash_name};
-use crate::relay::tcp::read_tcp_info;
+use crate::relay::tcp::{MESSAGE_TIMEOUT, read_tcp_info};
 
 /// The resolution of the queue's timers.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A service is overloaded from when a stream has waited this long until none waits.
 const OVERLOAD_DELAY: Duration = Duration::from_secs(2);
+/// A service that refuses later than this has first kept the stream waiting, as a hung one does
+/// before its restart.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const TCP_SYN_SENT: u8 = 2;
 
-type Waiter = oneshot::Sender<io::Result<(std::net::TcpStream, WindowSlot)>>;
+struct Waiter {
+    connection: oneshot::Sender<(std::net::TcpStream, WindowSlot)>,
+    failure: Option<oneshot::Sender<io::Error>>,
+}
 
 #[derive(Default)]
 pub struct Dispatcher {
@@ -37,6 +43,11 @@ pub struct Dispatcher {
 impl Dispatcher {
     fn access_queue<T>(&self, access: impl FnOnce(&mut ConnectionQueue<Waiter>) -> T) -> T {
         access(&mut self.queue.lock().unwrap())
+    }
+
+    fn is_service_accepting(&self) -> bool {
+        let time = self.access_queue(|queue| queue.get_accept_time());
+        time.is_some_and(|time| time.elapsed() < CONNECT_TIMEOUT)
     }
 }
 
@@ -59,10 +70,7 @@ impl WindowSlot {
 
     /// Whether any address of the service has accepted a connection within `CONNECT_TIMEOUT`.
     pub fn is_service_accepting(&self) -> bool {
-        let time = self
-            .dispatcher
-            .access_queue(|queue| queue.get_accept_time());
-        time.is_some_and(|time| time.elapsed() < CONNECT_TIMEOUT)
+        self.dispatcher.is_service_accepting()
     }
 }
 
@@ -84,21 +92,45 @@ impl Drop for WaiterGuard<'_> {
 impl ServiceDialer {
     /// Waits in the service's queue for a connection, which takes no descriptor that is reserved for
     /// a higher `priority`. Every caller passes an equivalent `report_overload`.
+    ///
+    /// If the service fails without refusing at once, and `has_message` holds then, the wait lasts
+    /// [`MESSAGE_TIMEOUT`] longer.
     pub async fn connect_tcp(
         &self,
         vehicle_name: &str,
         priority: Priority,
         report_overload: impl Fn(bool) + Send + 'static,
+        has_message: impl FnOnce() -> bool,
     ) -> io::Result<(TcpStream, WindowSlot)> {
-        let (dispatcher, (sender, receiver)) = (&*self.dispatcher, oneshot::channel());
+        let (connection_sender, connection) = oneshot::channel();
+        let (failure_sender, failure) = oneshot::channel();
+        let waiter = Waiter {
+            connection: connection_sender,
+            failure: Some(failure_sender),
+        };
+        let (dispatcher, start) = (&*self.dispatcher, Instant::now());
         let vehicle = hash_name(vehicle_name);
-        let id = dispatcher.access_queue(|queue| queue.add_waiter(Instant::now(), vehicle, sender));
+        let id = dispatcher.access_queue(|queue| queue.add_waiter(Instant::now(), vehicle, waiter));
         let _guard = WaiterGuard(dispatcher, id);
         if !std::mem::replace(&mut *dispatcher.is_running.lock().unwrap(), true) {
             tokio::spawn(self.clone().serve_queue(report_overload));
         }
         dispatcher.change.notify_one();
-        let (socket, slot) = receiver.await.map_err(io::Error::other)??;
+        let wait_for_failure = async {
+            let error = failure.await.ok()?;
+            if start.elapsed() >= MAX_REFUSAL_DELAY && has_message() {
+                sleep(MESSAGE_TIMEOUT).await;
+                while dispatcher.is_service_accepting() {
+                    sleep(CONNECT_TIMEOUT).await;
+                }
+            }
+            Some(error)
+        };
+        let (socket, slot) = tokio::select! {
+            biased;
+            result = connection => result.map_err(io::Error::other)?,
+            Some(error) = wait_for_failure => return Err(error),
+        };
         check_priority(&socket, priority)?;
         Ok((TcpStream::from_std(socket)?, slot))
     }
@@ -115,14 +147,15 @@ impl ServiceDialer {
             {
                 let mut is_running = dispatcher.is_running.lock().unwrap();
                 let (mut queue, now) = (dispatcher.queue.lock().unwrap(), Instant::now());
-                while let Some((waiter, failure)) = queue.pop_failure(now, &addresses) {
-                    let _ = waiter.send(Err(match (failure, last_error.raw_os_error()) {
+                while let Some((waiter, failure)) = queue.take_failure(now, &addresses) {
+                    let error = match (failure, last_error.raw_os_error()) {
                         (Failure::TimedOut, _) => ErrorKind::TimedOut.into(),
                         (Failure::Refused, Some(code)) => io::Error::from_raw_os_error(code),
                         (Failure::Refused, None) => {
                             io::Error::new(last_error.kind(), last_error.to_string())
                         }
-                    }));
+                    };
+                    drop(waiter.failure.take().map(|sender| sender.send(error)));
                 }
                 let Some(oldest_time) = queue.get_oldest_time() else {
                     queue.clear_attempts(&addresses);
@@ -175,7 +208,7 @@ impl ServiceDialer {
                 is_held: false,
             };
             slot.set_held(true);
-            let _ = waiter.send(Ok((socket, slot)));
+            let _ = waiter.connection.send((socket, slot));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: while the service accepts any connection, no stream fails for waiting. An attempt
 //! belongs to no stream. Each established connection goes to the oldest stream of the next vehicle.
+//! A stream learns once that the service has failed, and keeps its position until it leaves.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -26,6 +27,8 @@ pub struct ConnectionQueue<W> {
     /// By ID, which is the order of arrival.
     waiters: BTreeMap<u64, (Instant, W)>,
     next_id: u64,
+    /// The waiters up to this ID have learnt of a failure.
+    failed_id: u64,
     /// The IDs of each vehicle. Those of removed waiters are skipped.
     vehicles: HashMap<u64, VecDeque<u64>>,
     /// The keys of `vehicles` in round-robin order.
@@ -74,6 +77,7 @@ impl<W> Default for ConnectionQueue<W> {
         Self {
             waiters: BTreeMap::new(),
             next_id: 0,
+            failed_id: 0,
             vehicles: HashMap::new(),
             rotation: VecDeque::new(),
             addresses: HashMap::new(),
@@ -128,10 +132,15 @@ impl<W> ConnectionQueue<W> {
         }
     }
 
-    /// Removes a waiter that has failed. One that has seen the service accept outlasts refusals,
-    /// so that a restart of the service loses no backlog.
-    pub fn pop_failure(&mut self, now: Instant, addresses: &[SocketAddr]) -> Option<(W, Failure)> {
-        let arrival = Some(self.get_oldest_time()?);
+    /// Returns the next waiter for which the service has failed. One that has seen it accept outlasts
+    /// refusals, so that a restart of the service loses no backlog.
+    pub fn take_failure(
+        &mut self,
+        now: Instant,
+        addresses: &[SocketAddr],
+    ) -> Option<(&mut W, Failure)> {
+        let (id, (arrival, waiter)) = self.waiters.range_mut(self.failed_id + 1..).next()?;
+        let arrival = Some(*arrival);
         let has_failed = |address| {
             self.addresses
                 .get(address)
@@ -144,7 +153,8 @@ impl<W> ConnectionQueue<W> {
         } else {
             return None;
         };
-        Some((self.waiters.pop_first()?.1.1, failure))
+        self.failed_id = *id;
+        Some((waiter, failure))
     }
 
     /// Returns the address of the next attempt, if one is due. `addresses` is in order of preference.
@@ -252,7 +262,7 @@ mod tests {
             }
             let (mut served, mut accept_time) = (Vec::new(), now);
             while queue.get_oldest_time().is_some() {
-                assert_eq!(queue.pop_failure(now, &addresses), None, "seed {seed}");
+                assert_eq!(queue.take_failure(now, &addresses), None, "seed {seed}");
                 let attempts =
                     Vec::from_iter(std::iter::from_fn(|| queue.start_attempt(now, &addresses)));
                 now += Duration::from_millis(random.random_range(1..400));
@@ -282,18 +292,19 @@ mod tests {
     fn a_waiter_fails_once_all_addresses_refuse_or_none_accepts_within_the_timeout() {
         let (now, mut queue, addresses) =
             (Instant::now(), ConnectionQueue::default(), list_addresses());
-        queue.add_waiter(now, 0, ());
-        let failure = queue.pop_failure(now + CONNECT_TIMEOUT, &addresses);
-        assert_eq!(failure, Some(((), Failure::TimedOut)));
-        queue.add_waiter(now, 0, ());
+        queue.add_waiter(now, 0, 1);
+        let failure = queue.take_failure(now + CONNECT_TIMEOUT, &addresses);
+        assert_eq!(failure, Some((&mut 1, Failure::TimedOut)));
+        queue.add_waiter(now, 0, 2);
         for address in addresses {
-            assert_eq!(queue.pop_failure(now, &addresses), None);
+            assert_eq!(queue.take_failure(now, &addresses), None);
             assert_eq!(queue.start_attempt(now, &addresses), Some(address));
             queue.end_attempt(now, address, AttemptResult::Failed);
         }
         assert_eq!(
-            queue.pop_failure(now, &addresses),
-            Some(((), Failure::Refused))
+            queue.take_failure(now, &addresses),
+            Some((&mut 2, Failure::Refused))
         );
+        assert_eq!([(); 2].map(|()| queue.pop_waiter()), [Some(1), Some(2)]);
     }
 }

@@ -1,8 +1,9 @@
 //! The direction from a program's socket to its stream (journal/tcp-relay-states.md).
 //!
 //! Invariant: the bytes that the relay's kernel has acknowledged are delivered unless the program
-//! has aborted them. A reset is an abort only if nothing else explains it, and an aborted direction
-//! always ends within a bounded time of its last progress.
+//! has aborted them. A reset is an abort only if nothing else explains it. A service's reset without
+//! a FIN follows its last byte, however long that takes. Any other unexplained reset ends the
+//! direction within a bounded time of the peer's last answer.
 
 #[cfg(test)]
 mod tests;
@@ -12,12 +13,15 @@ use std::time::{Duration, Instant};
 /// The least time from a reset that may be no abort to the reset of the stream. It allows for one
 /// transmission, and for Linux to repeat a SYN that has hit an old connection.
 const MIN_RESET_DELAY: Duration = Duration::from_millis(40);
-/// A reset may be a close with unread input if the relay sees it this soon after the last byte.
-/// After a longer pause of the relay, the program may have repeated its message elsewhere.
+/// A reset that may cancel a message is a close with unread input only if the relay sees it this
+/// soon after the last byte. After a longer pause, the program may have repeated the message elsewhere.
 const MAX_CLOSE_DELAY: Duration = Duration::from_secs(1);
-/// The bytes before such a close are given up after this time without progress. It covers the
+/// A half-closed message is given up after this time without progress or an answer. It covers the
 /// failure of a link beside one with an RTT of 650 ms.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+/// A peer that answers this often without taking a byte has a program that does not read, and
+/// must get the reset all the same.
+const MAX_STALLED_ANSWER_COUNT: u8 = 12;
 /// The longest wait for a repeated SYN. The initial RTO is 1 s, or 3 s in older stacks (RFC 6298 section 2.1).
 const REUSE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A segment that no reset has followed for this long was no SYN that a later reset belongs to.
@@ -56,9 +60,11 @@ pub enum State {
     Open,
     /// The program had closed before the reset. All of its bytes and their end are delivered.
     Closed,
-    /// The program may have closed with unread input. Its bytes are forwarded until `deadline`.
+    /// The program may have closed with unread input. Its bytes are forwarded until `deadline`, if any.
     Flushing {
-        deadline: Instant,
+        deadline: Option<Instant>,
+        /// The peer's answers since the last progress.
+        stalled_answer_count: u8,
         end_time: Instant,
     },
     /// Nothing more is forwarded. The reset is an abort unless the port is reused before `end_time`.
@@ -80,6 +86,8 @@ pub struct Outbound {
     is_reset_unprompted: bool,
     is_port_reused: bool,
     is_delivered: bool,
+    /// The latest argument of `handle_backlog`.
+    backlog_length: u64,
 }
 
 impl Outbound {
@@ -93,6 +101,7 @@ impl Outbound {
             is_reset_unprompted: false,
             is_port_reused: false,
             is_delivered: false,
+            backlog_length: 0,
         }
     }
 
@@ -112,7 +121,7 @@ impl Outbound {
     /// When to call [`handle_timeout`](Self::handle_timeout).
     pub fn get_timeout(&self) -> Option<Instant> {
         match self.state {
-            State::Flushing { deadline, .. } => Some(deadline),
+            State::Flushing { deadline, .. } => deadline,
             State::Holding { end_time } => Some(end_time),
             _ => None,
         }
@@ -142,16 +151,21 @@ impl Outbound {
             self.known_segment_count == Some(reset.segment_count.wrapping_sub(1));
         self.is_port_reused &= !self.is_reset_unprompted;
         let end_time = now + self.compute_reuse_timeout(reset);
+        // Without a FIN, the peer's program sees no clean end, however late these bytes arrive.
+        let is_response = self.role == Role::Service && !reset.has_fin;
         self.state = if reset.has_fin && (self.is_port_reused || reset.has_segment_in_flight) {
             State::Closed
-        } else if reset.has_exchanged_data && reset.data_age < MAX_CLOSE_DELAY && !self.is_delivered
+        } else if reset.has_exchanged_data
+            && (is_response || reset.data_age < MAX_CLOSE_DELAY)
+            && !self.is_delivered
         {
             let timeout = match self.waits_for_delivery() {
                 true => FLUSH_TIMEOUT,
                 false => MIN_RESET_DELAY.saturating_sub(reset.data_age),
             };
             State::Flushing {
-                deadline: now + timeout,
+                deadline: (!is_response).then_some(now + timeout),
+                stalled_answer_count: 0,
                 end_time: end_time.max(now + timeout.min(MIN_RESET_DELAY)),
             }
         } else {
@@ -169,12 +183,44 @@ impl Outbound {
         }
     }
 
+    /// Whether bytes precede a reset, so that the caller pings the stream's peer.
+    pub fn needs_answers(&self) -> bool {
+        self.waits_for_delivery() && matches!(self.state, State::Flushing { .. })
+    }
+
     /// The stream has taken more bytes, or its peer has acknowledged more.
     pub fn handle_progress(&mut self, now: Instant) {
-        if self.waits_for_delivery()
-            && let State::Flushing { deadline, .. } = &mut self.state
+        self.extend_flush(now, |_| 0);
+    }
+
+    /// The stream's peer lacks `length` of the forwarded bytes.
+    pub fn handle_backlog(&mut self, now: Instant, length: u64) {
+        if length < std::mem::replace(&mut self.backlog_length, length) {
+            self.handle_progress(now);
+        }
+    }
+
+    /// The stream's peer has answered a ping. An outage has no answers, so it ends no response.
+    pub fn handle_answer(&mut self, now: Instant) {
+        self.extend_flush(now, |count| count + 1);
+    }
+
+    fn extend_flush(&mut self, now: Instant, update_count: impl FnOnce(u8) -> u8) {
+        if self.needs_answers()
+            && let State::Flushing {
+                deadline,
+                stalled_answer_count,
+                end_time,
+            } = self.state
         {
-            *deadline = now + FLUSH_TIMEOUT;
+            self.state = match update_count(stalled_answer_count) {
+                MAX_STALLED_ANSWER_COUNT.. => State::Holding { end_time },
+                stalled_answer_count => State::Flushing {
+                    deadline: deadline.map(|_| now + FLUSH_TIMEOUT),
+                    stalled_answer_count,
+                    end_time,
+                },
+            };
         }
     }
 

@@ -15,6 +15,7 @@ enum Event {
     Reset,
     PortReuse,
     Progress,
+    Answer,
     Delivery,
 }
 
@@ -65,7 +66,7 @@ impl History {
         }
     }
 
-    /// Also asserts that `Closed` and `Aborted` are final, and that one of them is reached.
+    /// Also asserts that `Closed` and `Aborted` are final, and that only a response reaches neither.
     fn run(&mut self) -> Outcome {
         let (start, mut outbound) = (Instant::now(), Outbound::new(self.role));
         let convert_time = |time_ms| start + Duration::from_millis(time_ms);
@@ -76,7 +77,8 @@ impl History {
             let (previous, timeout) = (outbound.state(), outbound.get_timeout());
             let event = events.next_if(|(ms, _)| timeout.is_none_or(|end| convert_time(*ms) < end));
             let Some(time) = event.map(|(time_ms, _)| convert_time(*time_ms)).or(timeout) else {
-                assert!(matches!(previous, State::Closed | State::Aborted));
+                let is_response = self.role == Role::Service && !self.reset.has_fin;
+                assert!(is_response || matches!(previous, State::Closed | State::Aborted));
                 return outcome;
             };
             // A timeout that has already passed is handled at once.
@@ -89,6 +91,7 @@ impl History {
                 Some(Event::Reset) => outbound.handle_reset(now, &self.reset),
                 Some(Event::PortReuse) => outbound.handle_port_reuse(),
                 Some(Event::Progress) => outbound.handle_progress(now),
+                Some(Event::Answer) => outbound.handle_answer(now),
                 Some(Event::Delivery) => outbound.handle_delivery(),
                 None => outbound.handle_timeout(now),
             }
@@ -181,7 +184,7 @@ fn a_request_without_a_fin_is_aborted_within_the_minimum_delay_of_its_last_byte(
 fn nothing_is_forwarded_after_a_reset_that_no_close_explains() {
     check_histories(|history, random| {
         history.reset.has_segment_in_flight = false;
-        match random.random() {
+        match random.random() || (history.role == Role::Service && !history.reset.has_fin) {
             true => history.reset.has_exchanged_data = false,
             false => history.reset.data_age += MAX_CLOSE_DELAY,
         }
@@ -220,10 +223,39 @@ fn a_response_that_makes_progress_precedes_its_reset() {
     });
 }
 
+/// The outages last up to 5 minutes, and the peer's program reads, or has stopped for good.
+#[test]
+fn only_a_reader_that_has_stopped_ends_a_response_without_a_fin() {
+    check_histories(|history, random| {
+        (history.role, history.reset.has_fin) = (Role::Service, false);
+        history.reset.has_exchanged_data = true;
+        history.events = vec![(RESET_TIME, Event::Reset)];
+        let mut time_ms = RESET_TIME + MIN_RESET_DELAY.as_millis() as u64;
+        let mut events = Vec::new();
+        for _ in 0..random.random_range(0..10) {
+            events.extend(
+                (0..random.random_range(0..MAX_STALLED_ANSWER_COUNT)).map(|_| Event::Answer),
+            );
+            events.push(Event::Progress);
+        }
+        match random.random() {
+            true => events.push(Event::Delivery),
+            false => events.extend((0..MAX_STALLED_ANSWER_COUNT).map(|_| Event::Answer)),
+        }
+        for event in events {
+            time_ms += random.random_range(0..300_000);
+            history.events.push((time_ms, event));
+        }
+        let (outcome, delay) = (history.run(), Duration::from_millis(time_ms - RESET_TIME));
+        outcome.stop_delay == Some(delay) && outcome.abort_delay == Some(delay)
+    });
+}
+
 #[test]
 fn an_unexplained_reset_is_an_abort_although_the_link_is_down() {
     check_histories(|history, _| {
         history.reset.has_segment_in_flight &= !history.reset.has_fin;
+        history.reset.has_exchanged_data &= history.role == Role::Client || history.reset.has_fin;
         (history.events).retain(|(time_ms, _)| *time_ms <= RESET_TIME);
         let limit = FLUSH_TIMEOUT.max(REUSE_TIMEOUT);
         history
