@@ -1,0 +1,81 @@
+//! Runs the two ends on tokio, between a TUN device and resumable streams.
+
+mod device_queue;
+mod hub;
+mod vehicle;
+
+use std::sync::LazyLock;
+
+use tokio::sync::oneshot;
+use trenza::resumable::{Receiver, Sender, StreamError};
+use trenza_proto::Instant;
+
+pub use self::hub::HubTunnel;
+pub use self::vehicle::{HubSession, VehicleTunnel};
+use crate::io::DatagramStream;
+
+static EPOCH: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
+
+fn read_clock() -> Instant {
+    Instant::ZERO + EPOCH.elapsed()
+}
+
+/// A stream's sending half. Dropping it also ends the [`read_datagrams`] of the other half.
+struct StreamSender {
+    sender: Sender,
+    written_offset: u64,
+    /// The datagrams that the stream's budget has refused, which it counts among the dropped ones.
+    refused_count: u64,
+    _drop_signal: oneshot::Sender<()>,
+}
+
+impl StreamSender {
+    fn new(sender: Sender) -> (Self, oneshot::Receiver<()>) {
+        let (_drop_signal, dropped) = oneshot::channel();
+        let stream = Self {
+            sender,
+            written_offset: 0,
+            refused_count: 0,
+            _drop_signal,
+        };
+        (stream, dropped)
+    }
+}
+
+impl DatagramStream for StreamSender {
+    fn send(&mut self, _: Instant, datagram: &[u8]) -> Option<u64> {
+        self.sender.send_datagram(datagram).ok()?;
+        let offset = self.sender.written_offset();
+        let is_queued = std::mem::replace(&mut self.written_offset, offset) < offset;
+        self.refused_count += u64::from(!is_queued);
+        is_queued.then_some(offset)
+    }
+
+    fn confirmed_offset(&self) -> u64 {
+        self.sender.confirmed_offset()
+    }
+
+    fn take_expired_count(&mut self) -> u64 {
+        (self.sender.take_dropped_count()).saturating_sub(std::mem::take(&mut self.refused_count))
+    }
+}
+
+/// Passes each datagram to `handle`, until the stream ends or its sender is `dropped`.
+async fn read_datagrams(
+    receiver: &mut Receiver,
+    dropped: oneshot::Receiver<()>,
+    mut handle: impl FnMut(&mut [u8]),
+) -> Result<(), StreamError> {
+    let read = async {
+        while let Some(mut datagram) = receiver.read_datagram().await? {
+            handle(&mut datagram);
+            tokio::task::consume_budget().await;
+        }
+        Ok(())
+    };
+    tokio::select! {
+        biased;
+        _ = dropped => Ok(()),
+        result = read => result,
+    }
+}

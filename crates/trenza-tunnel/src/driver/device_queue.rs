@@ -1,0 +1,76 @@
+//! One queue of a TUN device.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice, Write};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::net::unix::pipe;
+
+use crate::io::PacketWriter;
+use crate::packet::VIRTIO_HEADER_LENGTH;
+
+/// Holds a segmented IPv6 packet of the greatest length.
+const BUFFER_LENGTH: usize = VIRTIO_HEADER_LENGTH + 40 + u16::MAX as usize;
+/// After this many bytes, the reader lets the transport on its thread send them.
+const MAX_BATCH_BYTES: usize = 256 << 10;
+const MAX_BATCH_COUNT: usize = 64;
+const ERROR_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(super) struct DeviceQueue(Arc<File>);
+
+impl DeviceQueue {
+    pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
+        rustix::io::ioctl_fionbio(&descriptor, true)?;
+        Ok(Self(Arc::new(descriptor.into())))
+    }
+
+    pub fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+
+    /// Passes the result of each read to `handle`, and never returns.
+    pub async fn read_packets(&self, mut handle: impl FnMut(&mut [u8])) {
+        loop {
+            let Err(error) = self.read_until_error(&mut handle).await;
+            tracing::error!(%error, "cannot read the tunnel's device");
+            tokio::time::sleep(ERROR_DELAY).await;
+        }
+    }
+
+    async fn read_until_error(
+        &self,
+        handle: &mut impl FnMut(&mut [u8]),
+    ) -> io::Result<std::convert::Infallible> {
+        // A duplicate can be registered while an earlier reader of this queue is still being dropped.
+        // This is tokio's safe wrapper for any readable descriptor.
+        let reader = pipe::Receiver::from_file_unchecked(self.0.try_clone()?)?;
+        let mut buffer = vec![0; BUFFER_LENGTH];
+        let (mut batch_count, mut batch_bytes) = (0, 0);
+        loop {
+            let length = match reader.try_read(&mut buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    (batch_count, batch_bytes) = (0, 0);
+                    reader.readable().await?;
+                    continue;
+                }
+                result => result?.min(BUFFER_LENGTH),
+            };
+            handle(&mut buffer[..length]);
+            (batch_count, batch_bytes) = (batch_count + 1, batch_bytes + length);
+            if batch_count >= MAX_BATCH_COUNT || batch_bytes >= MAX_BATCH_BYTES {
+                (batch_count, batch_bytes) = (0, 0);
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
+
+impl PacketWriter for &DeviceQueue {
+    fn write_packet(&mut self, header: &[u8; VIRTIO_HEADER_LENGTH], packet: &[u8]) -> bool {
+        let slices = [IoSlice::new(header), IoSlice::new(packet)];
+        (&*self.0).write_vectored(&slices).is_ok()
+    }
+}

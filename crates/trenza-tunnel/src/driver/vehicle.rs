@@ -1,0 +1,149 @@
+//! Runs a [`Vehicle`] on the current runtime.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use trenza::resumable::{Expiry, Session, StreamKind};
+use trenza_proto::{Class, Instant};
+
+use super::device_queue::DeviceQueue;
+use super::{StreamSender, read_clock, read_datagrams};
+use crate::io::{HubId, StreamKey, StreamOpener};
+use crate::options::VehicleOptions;
+use crate::stats::Stats;
+use crate::vehicle::Vehicle;
+
+/// The right to open streams of one class to one hub.
+#[derive(Clone, Debug)]
+pub struct HubSession {
+    /// The process that has issued it.
+    pub hub: HubId,
+    /// The class of its client.
+    pub class: Class,
+    /// The session.
+    pub session: Session,
+    /// The bytes with which each attachment of its streams starts.
+    pub prefix: Bytes,
+}
+
+/// The running end of a vehicle. Dropping it resets its streams and stops its tasks.
+pub struct VehicleTunnel {
+    shared: Arc<Shared>,
+    _tasks: JoinSet<()>,
+}
+
+struct Shared {
+    vehicle: Mutex<Vehicle<Opener>>,
+    queue: DeviceQueue,
+}
+
+struct Opener {
+    shared: Weak<Shared>,
+    sessions: Vec<HubSession>,
+}
+
+impl VehicleTunnel {
+    /// Starts reading `queue`, the only queue of a TUN device with offloads.
+    pub fn start(options: VehicleOptions, queue: OwnedFd) -> io::Result<Self> {
+        let queue = DeviceQueue::new(queue)?;
+        let shared = Arc::new_cyclic(|shared| {
+            let opener = Opener {
+                shared: Weak::clone(shared),
+                sessions: Vec::new(),
+            };
+            let vehicle = Mutex::new(Vehicle::new(options, opener));
+            Shared { vehicle, queue }
+        });
+        let (mut tasks, reader, timer) = (JoinSet::new(), shared.clone(), shared.clone());
+        tasks.spawn(async move {
+            let Shared { vehicle, queue } = &*reader;
+            let handle = |input: &mut [u8]| {
+                (vehicle.lock()).handle_device_input(read_clock(), input, &mut &*queue);
+            };
+            queue.read_packets(handle).await;
+        });
+        tasks.spawn(async move {
+            loop {
+                tokio::time::sleep(Vehicle::<Opener>::TICK_INTERVAL).await;
+                (timer.vehicle.lock()).handle_timeout(read_clock(), &mut &timer.queue);
+            }
+        });
+        Ok(Self {
+            shared,
+            _tasks: tasks,
+        })
+    }
+
+    /// Replaces the sessions, which list the best hub first. The streams to any other hub are reset.
+    pub fn set_sessions(&self, sessions: Vec<HubSession>) {
+        let mut hubs = Vec::new();
+        for session in &sessions {
+            if !hubs.contains(&session.hub) {
+                hubs.push(session.hub);
+            }
+        }
+        let (mut vehicle, now) = (self.shared.vehicle.lock(), read_clock());
+        vehicle.opener_mut().sessions = sessions;
+        vehicle.set_hubs(now, &hubs);
+        vehicle.handle_timeout(now, &mut &self.shared.queue);
+    }
+
+    /// See [`Vehicle::set_rtt`].
+    pub fn set_rtt(&self, rtt: Duration) {
+        self.shared.vehicle.lock().set_rtt(rtt);
+    }
+
+    /// See [`Vehicle::is_up`].
+    pub fn is_up(&self) -> bool {
+        self.shared.vehicle.lock().is_up(read_clock())
+    }
+
+    /// See [`Vehicle::get_realtime_status`].
+    pub fn get_realtime_status(&self) -> crate::vehicle::RealtimeStatus {
+        self.shared.vehicle.lock().get_realtime_status(read_clock())
+    }
+
+    /// The present counters.
+    pub fn get_stats(&self) -> Stats {
+        self.shared.vehicle.lock().get_stats()
+    }
+}
+
+impl StreamOpener for Opener {
+    type Stream = StreamSender;
+
+    fn open_stream(
+        &mut self,
+        _: Instant,
+        key: StreamKey,
+        class: Class,
+        expiry: Expiry,
+    ) -> Option<StreamSender> {
+        let HubSession {
+            session, prefix, ..
+        } = (self.sessions.iter()).find(|each| (each.hub, each.class) == (key.hub, class))?;
+        let kind = StreamKind::Datagrams(expiry);
+        let (sender, mut receiver) = session.open_stream(prefix.clone(), kind);
+        let ((sender, dropped), shared) = (StreamSender::new(sender), Weak::clone(&self.shared));
+        tokio::spawn(async move {
+            let handle = |datagram: &mut [u8]| {
+                if let Some(shared) = shared.upgrade() {
+                    let mut vehicle = shared.vehicle.lock();
+                    vehicle.handle_datagram(read_clock(), key, datagram, &mut &shared.queue);
+                }
+            };
+            if let Err(error) = read_datagrams(&mut receiver, dropped, handle).await {
+                tracing::debug!(%error, "a stream of the tunnel has ended");
+            }
+            if let Some(shared) = shared.upgrade() {
+                shared.vehicle.lock().handle_stream_end(read_clock(), key);
+            }
+        });
+        Some(sender)
+    }
+}

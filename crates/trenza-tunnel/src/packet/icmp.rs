@@ -1,0 +1,61 @@
+//! The ICMP errors with which the tunnel refuses a packet.
+
+use std::net::IpAddr;
+
+use etherparse::{Icmpv4Type, Icmpv6Type, PacketBuilder, icmpv4, icmpv6};
+
+use super::{Packet, Transport};
+use crate::options::MTU;
+
+const HOP_LIMIT: u8 = 64;
+/// With it, an IPv4 error stays within the 576 bytes of RFC 1812 section 4.3.2.3.
+const MAX_QUOTE_LENGTH: usize = 548;
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Refusal {
+    /// A soft error for TCP (RFC 1122 section 4.2.3.9), so an open connection keeps trying.
+    Unreachable,
+    TooBig,
+}
+
+/// The answer to `packet`, unless RFC 1122 section 3.2.2 forbids one. Its source is the packet's
+/// destination, since reverse path filters accept only that from the device.
+pub(crate) fn build_error(packet: &Packet, refusal: Refusal) -> Option<Vec<u8>> {
+    let is_error = matches!(packet.headers.transport, Transport::IcmpError(_));
+    let is_unicast = |address: IpAddr| !address.is_multicast() && !address.is_unspecified();
+    if is_error
+        || packet.headers.is_later_fragment()
+        || !is_unicast(packet.source())
+        || !is_unicast(packet.destination())
+    {
+        return None;
+    }
+    let quote = &packet.bytes()[..packet.bytes().len().min(MAX_QUOTE_LENGTH)];
+    let mut error = Vec::new();
+    let result = match (packet.destination(), packet.source()) {
+        (IpAddr::V4(source), IpAddr::V4(destination)) => {
+            let header = match refusal {
+                Refusal::Unreachable => icmpv4::DestUnreachableHeader::Host,
+                Refusal::TooBig => {
+                    icmpv4::DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: MTU }
+                }
+            };
+            PacketBuilder::ipv4(source.octets(), destination.octets(), HOP_LIMIT)
+                .icmpv4(Icmpv4Type::DestinationUnreachable(header))
+                .write(&mut error, quote)
+        }
+        (IpAddr::V6(source), IpAddr::V6(destination)) => {
+            let kind = match refusal {
+                Refusal::Unreachable => {
+                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Address)
+                }
+                Refusal::TooBig => Icmpv6Type::PacketTooBig { mtu: MTU.into() },
+            };
+            PacketBuilder::ipv6(source.octets(), destination.octets(), HOP_LIMIT)
+                .icmpv6(kind)
+                .write(&mut error, quote)
+        }
+        _ => return None,
+    };
+    result.ok().map(|()| error)
+}

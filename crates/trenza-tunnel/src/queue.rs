@@ -1,0 +1,280 @@
+//! The entry of one stream: which packets it takes, and what it knows of those that it holds.
+//!
+//! Invariant: `held` lists the datagrams that are neither confirmed nor expired, in order. A packet is
+//! dropped only on entry, so an outage keeps a TCP flow's oldest segments.
+
+mod codel;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use trenza_proto::{Class, Instant};
+
+use self::codel::{Codel, compute_target};
+use crate::counters::{Counters, DropReason};
+use crate::flow::FlowKey;
+use crate::io::DatagramStream;
+use crate::options::MTU;
+use crate::packet::{OwnedPacket, Packet};
+use crate::wire::StreamInfo;
+
+/// A flow with fewer bytes in the tunnel gets no congestion signal, since it could not slow down.
+const MIN_SIGNAL_BYTES: usize = 4 * MTU as usize;
+/// The limit of a shared stream. The budget of the resumable streams limits the others.
+const MAX_SHARED_BYTES: usize = 256 << 10;
+/// The limit on the datagrams of any stream.
+const MAX_HELD_COUNT: usize = 16 << 10;
+/// A wait for a confirmation that exceeds CoDel's target by this is a stall. Reports are 125 ms apart.
+const STALL_MARGIN: Duration = Duration::from_millis(200);
+/// An older original does not stand in for its retransmission, because it would expire much sooner.
+const MAX_ORIGINAL_AGE: Duration = Duration::from_secs(30);
+/// A RST that has waited this much beyond a stall's start discards what precedes it. On a working link,
+/// a response thus still arrives before its reset.
+const RESET_MARGIN: Duration = Duration::from_millis(100);
+/// A datagram is delivered only whole, so it holds what the flow has lately delivered in this time.
+const MAX_DATAGRAM_DURATION: Duration = Duration::from_millis(20);
+const RATE_PERIOD: Duration = Duration::from_millis(100);
+
+/// What the streams of one class to one peer share.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct PathState {
+    /// That of the slowest link in use.
+    pub rtt: Duration,
+    /// When one of them last had bytes confirmed. A stream that only waits for its turn is not stalled.
+    pub progress_time: Instant,
+}
+
+impl PathState {
+    pub fn compute_stall_timeout(&self) -> Duration {
+        compute_target(self.rtt) + STALL_MARGIN
+    }
+}
+
+struct HeldDatagram {
+    end_offset: u64,
+    write_time: Instant,
+    length: u32,
+    /// The first sequence number of a TCP packet, and how many it uses.
+    sequence: (u32, u32),
+}
+
+/// The last packet of a TCP flow that its sender would repeat, or its RST.
+struct LastPacket {
+    packet: OwnedPacket,
+    write_time: Instant,
+    is_reset: bool,
+}
+
+pub(crate) struct Queue<S> {
+    stream: S,
+    pub class: Class,
+    pub is_dedicated: bool,
+    counters: Arc<Counters>,
+    held: VecDeque<HeldDatagram>,
+    held_bytes: usize,
+    confirmed_offset: u64,
+    codel: Codel,
+    /// Kept while anything is held.
+    last_packet: Option<LastPacket>,
+    /// The time and the confirmed offset at the start of the present measurement of the rate.
+    rate_start: (Instant, u64),
+    max_datagram_bytes: usize,
+}
+
+impl<S: DatagramStream> Queue<S> {
+    pub fn new(now: Instant, stream: S, class: Class, counters: &Arc<Counters>) -> Self {
+        Self {
+            stream,
+            class,
+            is_dedicated: false,
+            counters: Arc::clone(counters),
+            held: VecDeque::new(),
+            held_bytes: 0,
+            confirmed_offset: 0,
+            codel: Codel::default(),
+            last_packet: None,
+            rate_start: (now, 0),
+            max_datagram_bytes: 0,
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    pub fn get_oldest_write_time(&self) -> Option<Instant> {
+        Some(self.held.front()?.write_time)
+    }
+
+    pub fn send_packet(&mut self, now: Instant, path: &mut PathState, mut packet: Packet) {
+        self.update(now, path);
+        let segment_count = packet.count_segments();
+        let tcp = packet.headers.get_tcp();
+        let (is_reset, sequence) = (tcp.is_some_and(|tcp| tcp.is_reset), get_sequence(&packet));
+        if self.is_dedicated && segment_count == 1 && (sequence.1 > 0 || is_reset) {
+            self.last_packet = Some(LastPacket {
+                packet: packet.to_owned(),
+                write_time: now,
+                is_reset,
+            });
+        }
+        if self.is_dedicated && self.codel.is_suspended() && self.holds_original(now, sequence) {
+            return (self.counters).record_drops(DropReason::Duplicate, segment_count);
+        }
+        // The loss of an ACK slows no sender.
+        let is_signalled = (tcp.is_none() || sequence.1 > 0)
+            && self.held_bytes >= MIN_SIGNAL_BYTES
+            && self.codel.take_signal(now);
+        let mut first_segment = 0;
+        if is_signalled && packet.mark_congestion() {
+            self.counters.marked_count.fetch_add(1, Relaxed);
+        } else if is_signalled {
+            self.counters.record_drop(DropReason::Congestion);
+            first_segment = 1;
+        }
+        let step = self.count_datagram_segments(&packet);
+        if first_segment == 0 && segment_count <= step {
+            return self.write_packet(now, path, &mut packet);
+        }
+        for start in (first_segment..segment_count).step_by(step) {
+            let mut part = packet.extract_segments(start..start + step);
+            self.write_packet(now, path, &mut part.as_packet());
+        }
+    }
+
+    pub fn send_binding(&mut self, now: Instant, path: &PathState, flow: &FlowKey) {
+        self.write_datagram(now, &self.get_info(path).encode_binding(flow), (0, 0));
+    }
+
+    pub fn send_probe(&mut self, now: Instant, path: &PathState) {
+        self.write_datagram(now, &self.get_info(path).encode_probe(), (0, 0));
+    }
+
+    /// Forgets what has been confirmed or has expired, and measures the delay.
+    pub fn update(&mut self, now: Instant, path: &mut PathState) {
+        let Some(oldest_time) = self.get_oldest_write_time() else {
+            return;
+        };
+        let expired_count = self.stream.take_expired_count() as usize;
+        (self.counters).record_drops(DropReason::Expired, expired_count);
+        self.remove_oldest(expired_count.min(self.held.len()));
+        let offset = self.stream.confirmed_offset();
+        if offset > self.confirmed_offset {
+            (self.confirmed_offset, path.progress_time) = (offset, now);
+            self.measure_rate(now);
+            let count = self.held.partition_point(|held| held.end_offset <= offset);
+            if let Some(write_time) = self.remove_oldest(count) {
+                self.codel.record_confirmation(now, write_time, path.rtt);
+            }
+        } else if now - path.progress_time.max(oldest_time) > path.compute_stall_timeout() {
+            (self.codel, self.max_datagram_bytes) = (Codel::Stalled, 0);
+        }
+        if self.held.is_empty() {
+            (self.codel, self.last_packet) = (Codel::default(), None);
+            self.held.shrink_to(16);
+        }
+    }
+
+    /// Whether the stream is to be dropped, because a RST waits behind its packets.
+    pub fn is_reset_overdue(&self, now: Instant, path: &PathState) -> bool {
+        let timeout = path.compute_stall_timeout() + RESET_MARGIN;
+        (self.last_packet.as_ref())
+            .is_some_and(|last| last.is_reset && now - last.write_time > timeout)
+    }
+
+    /// Resets the stream, and returns the packet with which its TCP flow can continue on another.
+    pub fn into_last_packet(self) -> Option<OwnedPacket> {
+        Some(self.last_packet?.packet)
+    }
+
+    fn get_info(&self, path: &PathState) -> StreamInfo {
+        StreamInfo {
+            is_dedicated: self.is_dedicated,
+            rtt: path.rtt,
+        }
+    }
+
+    /// The most segments of `packet` in one datagram.
+    fn count_datagram_segments(&self, packet: &Packet) -> usize {
+        let size = usize::from(packet.offload.segment_size);
+        if size == 0 || !packet.can_cross_whole() || self.class == Class::Realtime {
+            return 1;
+        }
+        (self.max_datagram_bytes / size).max(2)
+    }
+
+    fn write_packet(&mut self, now: Instant, path: &PathState, packet: &mut Packet) {
+        let sequence = get_sequence(packet);
+        match self.write_datagram(now, self.get_info(path).encode_packet(packet), sequence) {
+            true => self.counters.sent.record_packet(packet),
+            false => (self.counters).record_drops(DropReason::Overflow, packet.count_segments()),
+        }
+    }
+
+    fn write_datagram(&mut self, now: Instant, datagram: &[u8], sequence: (u32, u32)) -> bool {
+        if self.held.len() >= MAX_HELD_COUNT
+            || !self.is_dedicated && self.held_bytes >= MAX_SHARED_BYTES
+        {
+            return false;
+        }
+        let Some(end_offset) = self.stream.send(now, datagram) else {
+            return false;
+        };
+        self.held_bytes += datagram.len();
+        self.held.push_back(HeldDatagram {
+            end_offset,
+            write_time: now,
+            length: datagram.len() as u32,
+            sequence,
+        });
+        true
+    }
+
+    /// Returns the write time of the last datagram that it removes.
+    fn remove_oldest(&mut self, count: usize) -> Option<Instant> {
+        self.held.drain(..count).fold(None, |_, held| {
+            self.held_bytes -= held.length as usize;
+            Some(held.write_time)
+        })
+    }
+
+    /// Whether recent held packets cover the `count` sequence numbers from `start`.
+    fn holds_original(&self, now: Instant, (mut start, mut count): (u32, u32)) -> bool {
+        let is_new = |held: &HeldDatagram| held.sequence.0.wrapping_add(held.sequence.1) == start;
+        if count == 0 || self.held.back().is_some_and(is_new) {
+            return false;
+        }
+        let first_index =
+            (self.held).partition_point(|held| now - held.write_time > MAX_ORIGINAL_AGE);
+        self.held.range(first_index..).any(|held| {
+            let (held_start, held_count) = held.sequence;
+            let covered = held_count.saturating_sub(start.wrapping_sub(held_start));
+            (start, count) = (start.wrapping_add(covered), count.saturating_sub(covered));
+            count == 0
+        })
+    }
+
+    fn measure_rate(&mut self, now: Instant) {
+        let (start_time, start_offset) = self.rate_start;
+        if now - start_time >= RATE_PERIOD {
+            let share = MAX_DATAGRAM_DURATION.div_duration_f64(now - start_time);
+            let bytes = (self.confirmed_offset - start_offset) as f64;
+            self.max_datagram_bytes = (bytes * share) as usize;
+            self.rate_start = (now, self.confirmed_offset);
+        }
+    }
+}
+
+/// The first sequence number of a TCP packet and how many it uses, which is 0 for any other packet.
+fn get_sequence(packet: &Packet) -> (u32, u32) {
+    let tcp = packet.headers.get_tcp().filter(|tcp| !tcp.is_reset);
+    tcp.map_or((0, 0), |tcp| {
+        let flag_count = u32::from(tcp.is_syn) + u32::from(tcp.is_fin);
+        (
+            tcp.sequence,
+            packet.headers.payload_length as u32 + flag_count,
+        )
+    })
+}

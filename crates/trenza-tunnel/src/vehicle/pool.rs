@@ -1,0 +1,421 @@
+//! A vehicle's streams to one hub, and the flows that own them.
+//!
+//! Invariant: a dedicated stream has at most one owner, and changes it only while it holds nothing. No
+//! flow takes a stream from an active one: beyond the limit, flows share other streams by hash.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trenza_proto::{Class, Instant};
+
+use crate::counters::Counters;
+use crate::flow::{Direction, FlowKey, FlowKind};
+use crate::io::{HubId, StreamKey, StreamOpener};
+use crate::options::Rule;
+use crate::packet::{OwnedPacket, Packet, Transport};
+use crate::queue::{PathState, Queue};
+use crate::stats::Stats;
+
+/// The limit on the dedicated streams of each class and kind.
+const MAX_DEDICATED_COUNT: usize = 256;
+/// The shared streams of each class and kind.
+const SHARED_COUNT: u64 = 8;
+/// A short or closed flow that is idle this long passes its stream on, which saves opening one.
+const SHORT_FLOW_TIMEOUT: Duration = Duration::from_secs(1);
+const FLOW_TIMEOUT: Duration = Duration::from_secs(60);
+/// A flow other than TCP is short up to this many packets, which two DNS queries have.
+const SHORT_FLOW_PACKET_COUNT: u32 = 4;
+/// A stream without an owner is closed when it is idle this long.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
+/// The least time between two bindings of a flow, and between two attempts to open the default streams.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+type Group = (Class, FlowKind);
+
+/// What all pools of a vehicle use.
+pub(super) struct Context<O> {
+    pub opener: O,
+    pub rules: Vec<Rule>,
+    pub counters: Arc<Counters>,
+    pub next_stream_number: u64,
+    pub realtime_bytes: u64,
+    /// Since when `Realtime` packets have found no stream.
+    pub realtime_wait_time: Option<Instant>,
+}
+
+impl<O> Context<O> {
+    pub fn find_class(&self, flow: &FlowKey, dscp: u8) -> Option<Class> {
+        let mut rules = self.rules.iter();
+        Some(rules.find(|rule| flow.matches(dscp, &rule.pattern))?.class)
+    }
+}
+
+struct Entry<S> {
+    queue: Queue<S>,
+    kind: FlowKind,
+    owner: Option<Owner>,
+    use_time: Instant,
+    /// When the hub was last told the owner, by a packet or a binding.
+    announcement_time: Option<Instant>,
+}
+
+struct Owner {
+    flow: FlowKey,
+    dscp: u8,
+    packet_count: u32,
+    is_established: bool,
+    is_closing: bool,
+}
+
+impl Owner {
+    fn record_packet(&mut self, packet: &Packet) {
+        self.packet_count = self.packet_count.saturating_add(1);
+        match packet.headers.get_tcp() {
+            Some(tcp) => {
+                self.is_established |= packet.headers.payload_length > 0;
+                self.is_closing = !tcp.is_syn && (self.is_closing || tcp.is_fin || tcp.is_reset);
+            }
+            None => self.is_established |= self.packet_count > SHORT_FLOW_PACKET_COUNT,
+        }
+    }
+
+    fn get_timeout(&self) -> Duration {
+        match self.is_established && !self.is_closing {
+            true => FLOW_TIMEOUT,
+            false => SHORT_FLOW_TIMEOUT,
+        }
+    }
+}
+
+#[derive(Default)]
+struct GroupStreams {
+    dedicated_count: usize,
+    /// The dedicated streams without an owner. The last is reused first, so that the others can close.
+    unowned: Vec<u64>,
+    shared: [Option<u64>; SHARED_COUNT as usize],
+}
+
+pub(super) struct Pool<O: StreamOpener> {
+    pub hub: HubId,
+    entries: BTreeMap<u64, Entry<O::Stream>>,
+    flows: HashMap<FlowKey, u64>,
+    groups: HashMap<Group, GroupStreams>,
+    paths: [PathState; Class::ALL.len()],
+    hasher: RandomState,
+    default_retry_time: Instant,
+}
+
+impl<O: StreamOpener> Pool<O> {
+    pub fn new(hub: HubId) -> Self {
+        Self {
+            hub,
+            entries: BTreeMap::new(),
+            flows: HashMap::new(),
+            groups: HashMap::new(),
+            paths: Default::default(),
+            hasher: RandomState::new(),
+            default_retry_time: Instant::ZERO,
+        }
+    }
+
+    pub fn set_rtt(&mut self, rtt: Duration) {
+        self.paths.iter_mut().for_each(|path| path.rtt = rtt);
+    }
+
+    /// Returns `packet` if no stream can be opened for it.
+    pub fn send_packet<'a>(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        packet: Packet<'a>,
+    ) -> Option<Packet<'a>> {
+        let number = self.select_stream(now, context, &packet, Direction::Uplink);
+        let Some(entry) = number.and_then(|number| self.entries.get_mut(&number)) else {
+            return Some(packet);
+        };
+        entry.announcement_time = Some(now);
+        if entry.queue.class == Class::Realtime {
+            context.realtime_bytes += packet.headers.payload_length as u64;
+            context.realtime_wait_time = None;
+        }
+        let path = &mut self.paths[entry.queue.class.index()];
+        entry.queue.send_packet(now, path, packet);
+        None
+    }
+
+    /// Moves the flow of a `packet` that has arrived on the stream `arrival_number` to its own stream.
+    pub fn record_inbound(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        arrival_number: u64,
+        packet: &Packet,
+    ) {
+        if let Some(entry) = self.entries.get_mut(&arrival_number) {
+            entry.use_time = now;
+            let path = &mut self.paths[entry.queue.class.index()];
+            entry.queue.update(now, path);
+        }
+        if !matches!(packet.headers.transport, Transport::IcmpError(_))
+            && let Some(number) = self.select_stream(now, context, packet, Direction::Downlink)
+            && number != arrival_number
+            && let Some(entry) = self.entries.get_mut(&number)
+            && (entry.announcement_time).is_none_or(|time| now - time >= RETRY_INTERVAL)
+        {
+            entry.announcement_time = Some(now);
+            let flow = packet.get_flow(Direction::Downlink);
+            let path = &self.paths[entry.queue.class.index()];
+            entry.queue.send_binding(now, path, &flow);
+        }
+    }
+
+    pub fn send_probe(&mut self, now: Instant, context: &mut Context<O>) {
+        // The most urgent class may be the only one that a link carries.
+        let classes = context.rules.iter().map(|rule| rule.class);
+        let class = classes.fold(Class::Standard, Class::min);
+        if let Some(number) = self.open_shared(now, context, (class, FlowKind::Other), 0)
+            && let Some(entry) = self.entries.get_mut(&number)
+        {
+            entry.use_time = now;
+            entry.queue.send_probe(now, &self.paths[class.index()]);
+        }
+    }
+
+    /// When the hub last confirmed anything.
+    pub fn get_progress_time(&self) -> Instant {
+        let times = self.paths.iter().map(|path| path.progress_time);
+        times.fold(Instant::ZERO, Instant::max)
+    }
+
+    /// The write time of the oldest unconfirmed packet whose class `matches`.
+    pub fn find_oldest_write_time(&self, matches: impl Fn(Class) -> bool) -> Option<Instant> {
+        let queues = self.entries.values().map(|entry| &entry.queue);
+        (queues.filter(|queue| matches(queue.class)))
+            .filter_map(Queue::get_oldest_write_time)
+            .min()
+    }
+
+    /// Resets the stream, and returns the last packet of its TCP flow if that is unconfirmed.
+    pub fn remove_stream(&mut self, number: u64) -> Option<OwnedPacket> {
+        let entry = self.entries.remove(&number)?;
+        let group = self.groups.get_mut(&(entry.queue.class, entry.kind))?;
+        group.dedicated_count -= usize::from(entry.queue.is_dedicated);
+        group.unowned.retain(|each| *each != number);
+        for slot in &mut group.shared {
+            slot.take_if(|each| *each == number);
+        }
+        if let Some(owner) = entry.owner {
+            self.unbind_flow(&owner.flow, number);
+        }
+        entry.queue.into_last_packet()
+    }
+
+    /// Resets the dedicated streams that hold packets, and returns the last packets of their TCP flows.
+    pub fn remove_waiting_streams(&mut self) -> Vec<OwnedPacket> {
+        self.remove_streams(|queue, _| queue.is_dedicated && queue.held_bytes() > 0)
+    }
+
+    /// Measures the queues, and ends idle flows and streams. Returns the RSTs that need another stream.
+    pub fn handle_timeout(&mut self, now: Instant, context: &mut Context<O>) -> Vec<OwnedPacket> {
+        let (mut idle_flows, mut idle_streams) = (Vec::new(), Vec::new());
+        for (number, entry) in &mut self.entries {
+            let class = entry.queue.class;
+            entry.queue.update(now, &mut self.paths[class.index()]);
+            let is_default = class == Class::Standard
+                && (self.groups.get(&(class, entry.kind)))
+                    .is_some_and(|group| group.shared[0] == Some(*number));
+            let (timeout, list) = match &entry.owner {
+                Some(owner) => (owner.get_timeout(), &mut idle_flows),
+                None => (STREAM_TIMEOUT, &mut idle_streams),
+            };
+            if !is_default && entry.queue.held_bytes() == 0 && now - entry.use_time >= timeout {
+                list.push(*number);
+            }
+        }
+        for number in idle_flows {
+            self.release_stream(now, number);
+        }
+        for number in idle_streams {
+            self.remove_stream(number);
+        }
+        self.open_default_streams(now, context);
+        self.remove_streams(|queue, path| queue.is_reset_overdue(now, path))
+    }
+
+    pub fn add_stats(&self, stats: &mut Stats) {
+        stats.flow_count += self.flows.len() as u64;
+        stats.stream_count += self.entries.len() as u64;
+        let queues = self.entries.values().map(|entry| &entry.queue);
+        stats.queued_bytes += queues.map(Queue::held_bytes).sum::<usize>() as u64;
+    }
+
+    /// The hub sends the first packets of a flow on these.
+    fn open_default_streams(&mut self, now: Instant, context: &mut Context<O>) {
+        if now >= self.default_retry_time {
+            let previous_count = self.entries.len();
+            for kind in FlowKind::ALL {
+                self.open_shared(now, context, (Class::Standard, kind), 0);
+            }
+            if self.entries.len() > previous_count {
+                self.default_retry_time = now + RETRY_INTERVAL;
+            }
+        }
+    }
+
+    fn remove_streams(
+        &mut self,
+        matches: impl Fn(&Queue<O::Stream>, &PathState) -> bool,
+    ) -> Vec<OwnedPacket> {
+        let numbers = Vec::from_iter(self.entries.iter().filter_map(|(number, entry)| {
+            matches(&entry.queue, &self.paths[entry.queue.class.index()]).then_some(*number)
+        }));
+        (numbers.into_iter())
+            .filter_map(|number| self.remove_stream(number))
+            .collect()
+    }
+
+    fn select_stream(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        packet: &Packet,
+        direction: Direction,
+    ) -> Option<u64> {
+        let (flow, dscp) = (packet.get_flow(direction), packet.headers.dscp());
+        let uplink_dscp = (direction == Direction::Uplink).then_some(dscp);
+        let number = match self.find_owned(context, &flow, uplink_dscp) {
+            Some(number) => number,
+            None => {
+                let class = context.find_class(&flow, dscp).unwrap_or_default();
+                let group = (class, flow.kind());
+                // No packet follows these, so a stream of their own would be wasted.
+                let is_single = matches!(packet.headers.transport, Transport::IcmpError(_))
+                    || packet.headers.get_tcp().is_some_and(|tcp| tcp.is_reset);
+                match is_single || !self.has_dedicated_capacity(group) {
+                    true => {
+                        let index = self.hasher.hash_one(flow) % SHARED_COUNT;
+                        self.open_shared(now, context, group, index as usize)?
+                    }
+                    false => self.assign_stream(now, context, group, flow, dscp)?,
+                }
+            }
+        };
+        let entry = self.entries.get_mut(&number)?;
+        entry.use_time = now;
+        if let Some(owner) = &mut entry.owner {
+            owner.record_packet(packet);
+        }
+        Some(number)
+    }
+
+    /// The stream that `flow` owns, unless a new DSCP of the vehicle's packets gives it another class.
+    fn find_owned(
+        &mut self,
+        context: &Context<O>,
+        flow: &FlowKey,
+        dscp: Option<u8>,
+    ) -> Option<u64> {
+        let number = *self.flows.get(flow)?;
+        let entry = self.entries.get_mut(&number)?;
+        let owner = entry.owner.as_mut()?;
+        if let Some(dscp) = dscp.filter(|dscp| *dscp != owner.dscp) {
+            owner.dscp = dscp;
+            let class = context.find_class(flow, dscp);
+            if class.is_some_and(|class| class != entry.queue.class) {
+                // The stream becomes free once its packets are confirmed.
+                owner.is_closing = true;
+                self.flows.remove(flow);
+                return None;
+            }
+        }
+        Some(number)
+    }
+
+    fn has_dedicated_capacity(&self, group: Group) -> bool {
+        self.groups.get(&group).is_none_or(|streams| {
+            !streams.unowned.is_empty() || streams.dedicated_count < MAX_DEDICATED_COUNT
+        })
+    }
+
+    fn assign_stream(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        group: Group,
+        flow: FlowKey,
+        dscp: u8,
+    ) -> Option<u64> {
+        let number = match self.groups.entry(group).or_default().unowned.pop() {
+            Some(number) => number,
+            None => {
+                let number = self.open_stream(now, context, group)?;
+                self.groups.entry(group).or_default().dedicated_count += 1;
+                number
+            }
+        };
+        let entry = self.entries.get_mut(&number)?;
+        (entry.queue.is_dedicated, entry.announcement_time) = (true, None);
+        entry.owner = Some(Owner {
+            flow,
+            dscp,
+            packet_count: 0,
+            is_established: false,
+            is_closing: false,
+        });
+        self.flows.insert(flow, number);
+        Some(number)
+    }
+
+    fn release_stream(&mut self, now: Instant, number: u64) {
+        if let Some(entry) = self.entries.get_mut(&number)
+            && let Some(owner) = entry.owner.take()
+        {
+            entry.use_time = now;
+            let group = (entry.queue.class, entry.kind);
+            self.groups.entry(group).or_default().unowned.push(number);
+            self.unbind_flow(&owner.flow, number);
+        }
+    }
+
+    fn unbind_flow(&mut self, flow: &FlowKey, number: u64) {
+        if self.flows.get(flow) == Some(&number) {
+            self.flows.remove(flow);
+        }
+    }
+
+    fn open_shared(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        group: Group,
+        index: usize,
+    ) -> Option<u64> {
+        let existing = self.groups.entry(group).or_default().shared[index];
+        let number = existing.or_else(|| self.open_stream(now, context, group));
+        self.groups.entry(group).or_default().shared[index] = number;
+        number
+    }
+
+    fn open_stream(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        (class, kind): Group,
+    ) -> Option<u64> {
+        let (hub, number) = (self.hub, context.next_stream_number);
+        let key = StreamKey { hub, number };
+        let stream = context.opener.open_stream(now, key, class, kind.expiry())?;
+        context.next_stream_number += 1;
+        let entry = Entry {
+            queue: Queue::new(now, stream, class, &context.counters),
+            kind,
+            owner: None,
+            use_time: now,
+            announcement_time: None,
+        };
+        self.entries.insert(number, entry);
+        Some(number)
+    }
+}

@@ -1,0 +1,297 @@
+//! Chooses the hub through which a vehicle sends, and keeps packets while it has none.
+//!
+//! Invariant: the vehicle leaves a hub only for one that has confirmed a probe while the first confirmed
+//! nothing, or because the list of hubs has changed. The vehicle's own outage thus changes nothing.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use trenza_proto::{Class, Instant};
+
+use super::pool::{Context, Pool};
+use crate::counters::DropReason;
+use crate::edge::Edge;
+use crate::flow::{Direction, FlowKey};
+use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
+use crate::options::MAX_HUB_COUNT;
+use crate::packet::icmp::Refusal;
+use crate::packet::{OwnedPacket, Packet, Transport};
+use crate::stats::Stats;
+
+/// Packets wait this long for a session, as after a start. Later ones are refused at once.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_WAITING_BYTES: usize = 256 << 10;
+/// After an outage of this length, new connections are refused, as a forward's are.
+const DOWN_TIMEOUT: Duration = Duration::from_secs(15);
+/// A hub is overdue after this and one RTT without a confirmation. It has as long again from another's answer.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(200);
+/// While no hub answers, the probes are repeated before they expire.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// How long after a change of hubs the backend may take to route its answers to the new one.
+const REPEAT_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_REPEAT_COUNT: usize = 256;
+
+/// How fresh a vehicle's `Realtime` flows are.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct RealtimeStatus {
+    /// The age of the oldest packet that no hub has confirmed, or zero without one. A packet that was
+    /// refused counts until a later one has entered a stream.
+    pub age: Duration,
+    /// The payload that has entered their streams.
+    pub sent_bytes: u64,
+}
+
+/// A period in which the active hub confirms nothing.
+struct Suspicion {
+    start_time: Instant,
+    probe_time: Instant,
+    /// Another hub, and when it first answered.
+    answer: Option<(HubId, Instant)>,
+}
+
+pub(super) struct Uplink<O: StreamOpener> {
+    pub context: Context<O>,
+    /// In the order of preference.
+    pools: Vec<Pool<O>>,
+    active_hub: Option<HubId>,
+    suspicion: Option<Suspicion>,
+    rtt: Duration,
+    /// The packets for which no stream could be opened, and since when that has been so.
+    waiting: VecDeque<OwnedPacket>,
+    waiting_bytes: usize,
+    failure_time: Option<Instant>,
+    /// The last segments of the TCP flows that have had no answer since the last change of hubs. Repeating
+    /// them draws an ACK as soon as one can arrive, instead of at the sender's backed-off timeout.
+    repeats: HashMap<FlowKey, (OwnedPacket, Instant)>,
+    repeat_time: Instant,
+    change_count: u64,
+}
+
+impl<O: StreamOpener> Uplink<O> {
+    pub fn new(context: Context<O>) -> Self {
+        Self {
+            context,
+            pools: Vec::new(),
+            active_hub: None,
+            suspicion: None,
+            rtt: Duration::ZERO,
+            waiting: VecDeque::new(),
+            waiting_bytes: 0,
+            failure_time: None,
+            repeats: HashMap::new(),
+            repeat_time: Instant::ZERO,
+            change_count: 0,
+        }
+    }
+
+    pub fn set_hubs(&mut self, now: Instant, hubs: &[HubId]) {
+        let previous_first = self.pools.first().map(|pool| pool.hub);
+        let mut previous = std::mem::take(&mut self.pools);
+        for hub in hubs.iter().take(MAX_HUB_COUNT) {
+            let index = previous.iter().position(|pool| pool.hub == *hub);
+            let pool = index.map_or_else(|| Pool::new(*hub), |index| previous.remove(index));
+            self.pools.push(pool);
+        }
+        self.set_rtt(self.rtt);
+        let removed = (previous.iter_mut()).find(|pool| Some(pool.hub) == self.active_hub);
+        let first = hubs.first().copied();
+        if let Some(pool) = removed {
+            self.add_repeats(now, pool.remove_waiting_streams());
+            self.change_hub(first);
+        } else if first != previous_first && first != self.active_hub {
+            // A hub that is overdue may have lost its rank for that reason.
+            if self.suspicion.is_some() {
+                self.abandon_active_hub(now);
+            }
+            self.change_hub(first);
+        }
+    }
+
+    pub fn set_rtt(&mut self, rtt: Duration) {
+        self.rtt = rtt;
+        self.pools.iter_mut().for_each(|pool| pool.set_rtt(rtt));
+    }
+
+    pub fn is_up(&self, now: Instant) -> bool {
+        self.active_hub.is_some()
+            && (self.suspicion.as_ref()).is_none_or(|each| now - each.start_time < DOWN_TIMEOUT)
+    }
+
+    pub fn send_packet(
+        &mut self,
+        now: Instant,
+        packet: Packet,
+        edge: &Edge,
+        device: &mut impl PacketWriter,
+    ) {
+        let is_opening = packet.headers.transport == Transport::EchoRequest
+            || packet.headers.get_tcp().is_some_and(|tcp| tcp.is_opening);
+        if is_opening && self.active_hub.is_some() && !self.is_up(now) {
+            return edge.refuse_packet(now, &packet, Refusal::Unreachable, device);
+        }
+        if packet.headers.get_tcp().is_some_and(|tcp| tcp.is_reset) {
+            self.repeats.remove(&packet.get_flow(Direction::Uplink));
+        }
+        let Some(packet) = self.try_send(now, packet) else {
+            if self.waiting.is_empty() {
+                self.failure_time = None;
+            }
+            return;
+        };
+        let (flow, dscp) = (packet.get_flow(Direction::Uplink), packet.headers.dscp());
+        if self.context.find_class(&flow, dscp) == Some(Class::Realtime) {
+            self.context.realtime_wait_time.get_or_insert(now);
+        }
+        if now - *self.failure_time.get_or_insert(now) >= SESSION_TIMEOUT {
+            edge.refuse_packet(now, &packet, Refusal::Unreachable, device);
+        } else if self.waiting_bytes >= MAX_WAITING_BYTES {
+            edge.counters.record_drop(DropReason::Overflow);
+        } else {
+            self.waiting_bytes += packet.bytes().len() + size_of::<OwnedPacket>();
+            self.waiting.push_back(packet.to_owned());
+        }
+    }
+
+    pub fn record_inbound(&mut self, now: Instant, key: StreamKey, packet: &Packet) {
+        if !self.repeats.is_empty() {
+            self.repeats.remove(&packet.get_flow(Direction::Downlink));
+        }
+        if let Some(pool) = self.pools.iter_mut().find(|pool| pool.hub == key.hub) {
+            pool.record_inbound(now, &mut self.context, key.number, packet);
+        }
+    }
+
+    pub fn remove_stream(&mut self, now: Instant, key: StreamKey) {
+        let pool = self.pools.iter_mut().find(|pool| pool.hub == key.hub);
+        let last_packet = pool.and_then(|pool| pool.remove_stream(key.number));
+        self.add_repeats(now, last_packet);
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, edge: &Edge, device: &mut impl PacketWriter) {
+        for pool in &mut self.pools {
+            for mut reset in pool.handle_timeout(now, &mut self.context) {
+                pool.send_packet(now, &mut self.context, reset.as_packet());
+            }
+        }
+        self.check_active_hub(now);
+        self.send_repeats(now);
+        let failure_time = self.failure_time;
+        self.waiting_bytes = 0;
+        for mut packet in std::mem::take(&mut self.waiting) {
+            self.send_packet(now, packet.as_packet(), edge, device);
+            self.failure_time = failure_time;
+        }
+    }
+
+    pub fn get_realtime_status(&self, now: Instant) -> RealtimeStatus {
+        let pool = self.find_active_index().map(|index| &self.pools[index]);
+        let held_time =
+            pool.and_then(|pool| pool.find_oldest_write_time(|class| class == Class::Realtime));
+        let oldest_time = held_time
+            .into_iter()
+            .chain(self.context.realtime_wait_time)
+            .min();
+        RealtimeStatus {
+            age: now - oldest_time.unwrap_or(now),
+            sent_bytes: self.context.realtime_bytes,
+        }
+    }
+
+    pub fn add_stats(&self, stats: &mut Stats) {
+        (stats.peer_count, stats.hub_change_count) = (self.pools.len() as u64, self.change_count);
+        self.pools.iter().for_each(|pool| pool.add_stats(stats));
+    }
+
+    fn find_active_index(&self) -> Option<usize> {
+        (self.pools.iter()).position(|pool| Some(pool.hub) == self.active_hub)
+    }
+
+    /// Returns `packet` if no stream can be opened for it.
+    fn try_send<'a>(&mut self, now: Instant, packet: Packet<'a>) -> Option<Packet<'a>> {
+        match self.find_active_index() {
+            Some(index) => self.pools[index].send_packet(now, &mut self.context, packet),
+            None => Some(packet),
+        }
+    }
+
+    fn check_active_hub(&mut self, now: Instant) {
+        let Some(active) = self.find_active_index().map(|index| &self.pools[index]) else {
+            return;
+        };
+        let (timeout, progress_time) = (OVERDUE_MARGIN + self.rtt, active.get_progress_time());
+        self.suspicion
+            .take_if(|each| progress_time > each.start_time);
+        let is_overdue = || {
+            let write_time = active.find_oldest_write_time(|_| true);
+            write_time.is_some_and(|time| now - time.max(progress_time) >= timeout)
+        };
+        let suspicion = match &mut self.suspicion {
+            Some(suspicion) => suspicion,
+            None if is_overdue() => self.suspicion.insert(Suspicion {
+                start_time: now,
+                probe_time: now,
+                answer: None,
+            }),
+            None => return,
+        };
+        let has_answered = |pool: &&Pool<O>| pool.get_progress_time() > suspicion.start_time;
+        let answered_hub = self.pools.iter().find(has_answered).map(|pool| pool.hub);
+        suspicion.answer = (suspicion.answer)
+            .filter(|(hub, _)| self.pools.iter().any(|pool| pool.hub == *hub))
+            .or(answered_hub.map(|hub| (hub, now)));
+        match suspicion.answer {
+            Some((hub, time)) if now - time >= timeout => {
+                self.abandon_active_hub(now);
+                self.change_hub(Some(hub));
+            }
+            None if now >= suspicion.probe_time => {
+                suspicion.probe_time = now + PROBE_INTERVAL;
+                // The active hub's probe passes a backlog of a lower class.
+                for pool in &mut self.pools {
+                    pool.send_probe(now, &mut self.context);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Discards what waits for the active hub, which would arrive out of order if that returned.
+    fn abandon_active_hub(&mut self, now: Instant) {
+        if let Some(index) = self.find_active_index() {
+            let packets = self.pools[index].remove_waiting_streams();
+            self.add_repeats(now, packets);
+        }
+    }
+
+    fn change_hub(&mut self, hub: Option<HubId>) {
+        self.change_count += u64::from(self.active_hub.is_some() && hub.is_some());
+        (self.active_hub, self.suspicion, self.repeat_time) = (hub, None, Instant::ZERO);
+    }
+
+    fn add_repeats(&mut self, now: Instant, packets: impl IntoIterator<Item = OwnedPacket>) {
+        for mut packet in packets {
+            let flow = packet.as_packet().get_flow(Direction::Uplink);
+            if self.repeats.len() < MAX_REPEAT_COUNT {
+                // A repetition that fails again must not extend its own lifetime.
+                let end_time = now + REPEAT_TIMEOUT;
+                self.repeats.entry(flow).or_insert((packet, end_time));
+            }
+        }
+    }
+
+    fn send_repeats(&mut self, now: Instant) {
+        if now < self.repeat_time || self.suspicion.is_some() {
+            return;
+        }
+        self.repeat_time = now + REPEAT_INTERVAL;
+        let mut repeats = std::mem::take(&mut self.repeats);
+        repeats.retain(|_, (packet, end_time)| {
+            let packet = packet.as_packet();
+            // Nothing answers a RST.
+            let is_reset = packet.headers.get_tcp().is_some_and(|tcp| tcp.is_reset);
+            now < *end_time && (self.try_send(now, packet).is_some() || !is_reset)
+        });
+        self.repeats = repeats;
+    }
+}

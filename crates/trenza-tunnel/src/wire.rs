@@ -1,0 +1,112 @@
+//! The datagrams on a tunnel's streams.
+//!
+//! Each starts with three bytes: the type (2 bits), whether the stream is dedicated to one flow (1),
+//! whether the checksum is partial (1), the segment size (12), and the vehicle's RTT in units of 8 ms (8).
+//! A packet follows as it is. A binding is the protocol, and then the address in 16 bytes and the port
+//! of the local and of the remote end. A probe has no body.
+
+use std::net::{IpAddr, Ipv6Addr};
+use std::time::Duration;
+
+use crate::flow::FlowKey;
+use crate::packet::{HEADROOM, Malformed, Offload, Packet};
+
+const RTT_UNIT_MS: u64 = 8;
+const END_LENGTH: usize = 18;
+const DEDICATED_FLAG: u16 = 1 << 13;
+const PARTIAL_CHECKSUM_FLAG: u16 = 1 << 12;
+const TYPE_PACKET: u16 = 0;
+const TYPE_BINDING: u16 = 1;
+const TYPE_PROBE: u16 = 2;
+
+/// What each datagram says about its stream. Only a hub reads it.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct StreamInfo {
+    pub is_dedicated: bool,
+    /// That of the slowest link in use, which a hub cannot measure.
+    pub rtt: Duration,
+}
+
+#[derive(Debug)]
+pub(crate) enum Message<'a> {
+    Packet(Packet<'a>),
+    /// The hub is to send this flow's packets on this stream, as if one had arrived on it.
+    Binding(FlowKey),
+    /// Its confirmation shows that the hub is alive.
+    Probe,
+}
+
+impl StreamInfo {
+    pub fn encode_packet<'a>(self, packet: &'a mut Packet) -> &'a [u8] {
+        packet.prepend_header(self.encode_header(TYPE_PACKET, packet.offload))
+    }
+
+    pub fn encode_binding(self, flow: &FlowKey) -> Vec<u8> {
+        let mut datagram = Vec::from(self.encode_header(TYPE_BINDING, Offload::default()));
+        datagram.push(flow.protocol);
+        for (address, port) in [flow.local, flow.remote] {
+            datagram.extend(match address {
+                IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
+                IpAddr::V6(address) => address.octets(),
+            });
+            datagram.extend(port.to_be_bytes());
+        }
+        datagram
+    }
+
+    pub fn encode_probe(self) -> [u8; HEADROOM] {
+        self.encode_header(TYPE_PROBE, Offload::default())
+    }
+
+    fn encode_header(self, message_type: u16, offload: Offload) -> [u8; HEADROOM] {
+        let bits = (message_type << 14)
+            | (u16::from(self.is_dedicated) * DEDICATED_FLAG)
+            | (u16::from(offload.has_partial_checksum) * PARTIAL_CHECKSUM_FLAG)
+            | offload.segment_size;
+        let rtt = self.rtt.as_millis().div_ceil(RTT_UNIT_MS.into());
+        let [high, low] = bits.to_be_bytes();
+        [high, low, rtt.try_into().unwrap_or(u8::MAX)]
+    }
+}
+
+pub(crate) fn decode(datagram: &mut [u8]) -> Result<(StreamInfo, Message<'_>), Malformed> {
+    let [high, low, rtt] = *datagram.first_chunk().ok_or(Malformed)?;
+    let bits = u16::from_be_bytes([high, low]);
+    let info = StreamInfo {
+        is_dedicated: bits & DEDICATED_FLAG != 0,
+        rtt: Duration::from_millis(u64::from(rtt) * RTT_UNIT_MS),
+    };
+    let message = match bits >> 14 {
+        TYPE_PACKET => {
+            let offload = Offload {
+                has_partial_checksum: bits & PARTIAL_CHECKSUM_FLAG != 0,
+                segment_size: bits % PARTIAL_CHECKSUM_FLAG,
+            };
+            let packet = Packet::parse(datagram, offload)?;
+            if !packet.can_cross_whole() || packet.is_too_big() {
+                return Err(Malformed);
+            }
+            Message::Packet(packet)
+        }
+        TYPE_BINDING => Message::Binding(decode_flow(&datagram[HEADROOM..]).ok_or(Malformed)?),
+        TYPE_PROBE => Message::Probe,
+        _ => return Err(Malformed),
+    };
+    Ok((info, message))
+}
+
+fn decode_flow(bytes: &[u8]) -> Option<FlowKey> {
+    let (protocol, ends) = bytes.split_first()?;
+    let ([local, remote], []) = ends.as_chunks::<END_LENGTH>() else {
+        return None;
+    };
+    let decode_end = |[address @ .., high, low]: [u8; END_LENGTH]| {
+        let address = Ipv6Addr::from(address).to_canonical();
+        (address, u16::from_be_bytes([high, low]))
+    };
+    Some(FlowKey {
+        protocol: *protocol,
+        local: decode_end(*local),
+        remote: decode_end(*remote),
+    })
+}
