@@ -4,6 +4,7 @@ mod dialer;
 mod forward;
 mod report;
 mod subscription;
+mod tunnel;
 mod upload;
 
 use std::sync::Arc;
@@ -24,11 +25,13 @@ use trenza_wire::upload::Manifest;
 use self::dialer::Dialer;
 use self::forward::Forward;
 use self::report::Reporter;
+use self::tunnel::Tunnel;
 use self::upload::UploadRelay;
 use crate::check::monitor_credentials;
 use crate::config::{AgentConfig, ClassName, Config, FixedKeys, LinkConfig, Role};
 use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
+use crate::routing::set_gateways;
 use crate::status::http;
 
 /// How long a stopping agent waits for its resets and last report to be confirmed: three satellite round trips.
@@ -38,6 +41,7 @@ pub struct Agent {
     config: AgentConfig,
     pub endpoint: Endpoint,
     forwards: Vec<Arc<Forward>>,
+    pub tunnel: Option<Tunnel>,
     uploads: Arc<UploadRelay>,
     spool: Option<Spool>,
     reporter: Reporter,
@@ -63,9 +67,12 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
 
     let reload = {
         let (endpoint, path) = (endpoint.clone(), arguments.file.config.clone());
+        let host = agent.tunnel.as_ref().map(|tunnel| Arc::clone(&tunnel.host));
         move || {
             let credentials_result = endpoint.reload_credentials();
-            endpoint.set_gateways(&AgentConfig::load(&path)?.gateways)?;
+            let gateways = AgentConfig::load(&path)?.gateways;
+            host.iter().for_each(|host| set_gateways(host, &gateways));
+            endpoint.set_gateways(&gateways)?;
             fixed_keys.warn_about_changes()?;
             Ok(credentials_result?)
         }
@@ -73,6 +80,10 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     signals.wait_for_termination(reload).await;
     info!("agent stopping");
     let stop_forwards = join_all(agent.forwards.iter().map(|forward| forward.stop()));
+    let stop_forwards = join(
+        stop_forwards,
+        join_all(agent.tunnel.iter().map(Tunnel::stop)),
+    );
     let _ = tokio::time::timeout(STOP_TIMEOUT, join(stop_forwards, agent.send_last_report())).await;
     endpoint.shutdown(0, AGENT_STOP_REASON).await;
     agent.save_usage().await;
@@ -110,6 +121,9 @@ impl Agent {
             );
             forwards.push(Forward::spawn(forward, dialer, &config.state_directory)?);
         }
+        let tunnel = (config.tunnel.as_ref())
+            .map(|tunnel| Tunnel::spawn(&config, tunnel, &endpoint))
+            .transpose()?;
         let carries_bulk = config.carries_class(ClassName::Bulk);
         let uploads = Arc::new(UploadRelay::new(
             carries_bulk.then(|| dial("uploads", Class::Bulk, None)),
@@ -129,6 +143,7 @@ impl Agent {
             config,
             endpoint,
             forwards,
+            tunnel,
             uploads,
             spool,
         });

@@ -4,6 +4,7 @@ mod authorization;
 mod connection;
 mod node_id;
 mod plain_receiver;
+mod tunnel;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use trenza_wire::upload::Manifest;
 
 use self::authorization::Authorizer;
 use self::node_id::derive_node_id;
+use self::tunnel::Tunnel;
 use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
 use crate::control::{ControlHandler, ControlListener, StatusSource};
@@ -34,6 +36,7 @@ use crate::status::http;
 struct ConnectorContext {
     instance: InstanceId,
     services: Arc<Services>,
+    tunnel: Option<Arc<Tunnel>>,
     acceptor: Acceptor,
     authorizer: Arc<Authorizer>,
     /// Holds a token for each gateway that watches the announcements.
@@ -60,19 +63,22 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let verifier = PeerVerifier::new(&files.load_with_state(&config.state_directory)?);
     let mut acceptor_config = AcceptorConfig::default();
     acceptor_config.max_streams = Vehicle::MAX_RESUMABLE_STREAM_COUNT;
+    let server_config = build_server_config(&config, arguments.key_log)?;
     let context = Arc::new(ConnectorContext {
         instance: InstanceId(rand::random()),
         services: Services::new(&config.state_directory, config.listen.port()),
+        tunnel: (config.tunnel.as_ref())
+            .map(|tunnel| Tunnel::start(tunnel, server_config.worker_count, path))
+            .transpose()?,
         acceptor: Acceptor::new(acceptor_config),
         authorizer: Authorizer::new(verifier.map_err(EndpointError::Credentials)?),
         gateways: TaskTracker::new(),
     });
     context.services.replace(config.list_services());
     let handler_shared = Arc::clone(&context);
-    let endpoint = Endpoint::server_with_handler(
-        build_server_config(&config, arguments.key_log)?,
-        move |connection| connection::serve(Arc::clone(&handler_shared), connection),
-    )?;
+    let endpoint = Endpoint::server_with_handler(server_config, move |connection| {
+        connection::serve(Arc::clone(&handler_shared), connection)
+    })?;
     monitor_credentials(
         &endpoint,
         &config.tls,
@@ -80,6 +86,9 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         Role::Connector,
     );
     tokio::spawn(Arc::clone(&context.authorizer).run(endpoint.watch_verifier()));
+    if let Some(tunnel) = context.tunnel.clone() {
+        tokio::spawn(tunnel.follow_verifier(endpoint.watch_verifier()));
+    }
     let connector = Arc::new(Connector {
         listen: endpoint.local_address().unwrap_or(config.listen),
         metrics_listen: config.metrics_listen,

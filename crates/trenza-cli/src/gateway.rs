@@ -26,7 +26,9 @@ use trenza_wire::upload::Manifest;
 use self::connectors::{ConnectorServices, DialSettings};
 use self::fleet::{Cluster, Fleet};
 use crate::check::monitor_credentials;
-use crate::config::{Config, FixedKeys, GatewayConfig, GatewayServiceConfig, Role};
+use crate::config::{
+    Config, ConnectorServiceConfig, FixedKeys, GatewayConfig, GatewayServiceConfig, Name, Role,
+};
 use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::status::http;
@@ -95,7 +97,7 @@ async fn serve(
     key_log: bool,
     cluster_runtime: &Handle,
 ) -> Result<()> {
-    let fixed_keys = FixedKeys::read(path, &["services", "peers"])?;
+    let fixed_keys = FixedKeys::read(path, &["services", "peers", "tunnel"])?;
     let mut signals = Signals::register()?;
     let control = ControlListener::bind(&config.state_directory)?;
     let http_listener = http::bind_listener(&mut config.metrics_listen)?;
@@ -142,7 +144,7 @@ async fn serve(
         flows: TaskTracker::new(),
         is_stopping: watch::Sender::default(),
     });
-    node.replace_services(&config.services);
+    node.replace_services(&config);
     let handler_node = Arc::clone(&node);
     let endpoint = Endpoint::server_with_handler(server_config, {
         move |connection| connection::serve(Arc::clone(&handler_node), connection)
@@ -240,9 +242,14 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
 }
 
 impl Node {
-    fn replace_services(&self, configs: &[GatewayServiceConfig]) {
+    fn replace_services(&self, config: &GatewayConfig) {
         let (mut direct, mut behind_connectors) = (Vec::new(), Vec::new());
-        for config in configs {
+        let tunnel = config.tunnel.as_ref().map(|tunnel| ConnectorServiceConfig {
+            name: Name::tunnel(),
+            connectors: tunnel.connectors.clone(),
+        });
+        behind_connectors.extend(&tunnel);
+        for config in &config.services {
             match config {
                 GatewayServiceConfig::Direct(config) => direct.push(config),
                 GatewayServiceConfig::BehindConnectors(config) => behind_connectors.push(config),
@@ -280,7 +287,7 @@ impl Gateway {
     /// Applies `peers` and `[[services]]` again; other keys need a restart.
     fn reload(&self, path: &Path) -> Result<()> {
         let config = GatewayConfig::load(path)?;
-        self.node.replace_services(&config.services);
+        self.node.replace_services(&config);
         self.node.cluster.set_peers(&config);
         Ok(())
     }

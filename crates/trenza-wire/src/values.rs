@@ -16,6 +16,11 @@ const MAX_NAME_LENGTH: usize = 64;
 pub struct Name(String);
 
 impl Name {
+    /// The service whose streams carry the IP tunnel.
+    pub fn tunnel() -> Self {
+        Self(".tunnel".into())
+    }
+
     /// The name in a vehicle's certificate, if it is also safe as the name of a directory.
     pub fn from_vehicle(identity: &trenza::PeerIdentity) -> Result<Self> {
         let name = identity.name();

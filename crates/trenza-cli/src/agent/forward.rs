@@ -21,6 +21,7 @@ use trenza_linux::listener::bind_tcp_listener;
 use trenza_wire::protocol::Refusal;
 use trenza_wire::status::ForwardStatus;
 
+pub use self::feed::FeedSample;
 use self::feed::FeedState;
 use self::service_state::ServiceStates;
 use super::dialer::Dialer;

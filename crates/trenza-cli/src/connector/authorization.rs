@@ -184,6 +184,10 @@ impl Authorizer {
 }
 
 impl Credential {
+    pub fn identity(&self) -> &PeerIdentity {
+        &self.identity
+    }
+
     pub fn vehicle(&self) -> &Arc<Vehicle> {
         &self.account.vehicle
     }

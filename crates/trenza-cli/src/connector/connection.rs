@@ -18,6 +18,7 @@ use trenza_wire::protocol::{Refusal, Request, Stream, read_message, write_messag
 use super::ConnectorContext;
 use super::authorization::{Credential, Grant};
 use super::plain_receiver::PlainReceiver;
+use super::tunnel::Tunnel;
 use crate::config::{ClassName, Name, Protocol};
 
 /// Serves `connection` until it closes.
@@ -121,7 +122,9 @@ async fn announce_services(context: &ConnectorContext, stream: &mut Stream) -> R
         connection.send_datagram(Default::default())?;
         let announcement = Announcement {
             instance: context.instance,
-            available_services: context.services.list_available(),
+            available_services: (context.services.list_available().into_iter())
+                .chain(context.tunnel.as_ref().map(|_| Name::tunnel()))
+                .collect(),
         };
         if previous.as_ref() != Some(&announcement) {
             write_message(&mut stream.send, previous.insert(announcement)).await?;
@@ -142,7 +145,14 @@ struct ResumableRequest {
 }
 
 impl ResumableRequest {
+    fn find_tunnel(&self) -> Option<&Tunnel> {
+        (self.context.tunnel.as_deref()).filter(|_| self.service == Name::tunnel())
+    }
+
     async fn accept_pipe(self, credential: &Arc<Credential>, stream: Stream) -> Result<()> {
+        if let Some(tunnel) = self.find_tunnel() {
+            tunnel.record_certificate(credential.identity())?;
+        }
         let (owner, label) = (&self.origin.vehicle.name, &self.context.instance.0);
         match self
             .context
@@ -175,6 +185,14 @@ impl ResumableRequest {
         mut sender: Sender,
         mut receiver: Receiver,
     ) {
+        if let Some(tunnel) = self.find_tunnel() {
+            let (name, class) = (&self.origin.vehicle.name, self.class.into());
+            return tokio::select! {
+                biased;
+                _ = grant.wait_for_revocation() => {}
+                () = Box::pin(tunnel.serve_stream(name, class, kind, (sender, receiver))) => {}
+            };
+        }
         let result = tokio::select! {
             biased;
             error = grant.wait_for_revocation() => Err(error),

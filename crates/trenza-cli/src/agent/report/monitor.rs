@@ -142,7 +142,8 @@ impl Monitor {
         let links = agent.describe_links(&link_stats);
         let rtt = self.find_feed_rtt(&agent.config.links, &links, &link_stats);
         let feeds = (agent.forwards.iter()).filter_map(|forward| forward.sample_feed(now, rtt));
-        let feeds = Vec::from_iter(feeds);
+        let feeds =
+            Vec::from_iter(feeds.chain(agent.tunnel.iter().filter_map(|each| each.sample_feed())));
         let age = feeds.iter().map(|feed| feed.age).max().unwrap_or_default();
         self.history.record_sample(
             now,

@@ -1,0 +1,86 @@
+//! The agent's IP tunnel: its sessions with the connectors, and what the feed's report needs of it.
+
+mod rtt;
+mod sessions;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use trenza::{Class, Endpoint};
+use trenza_tunnel::host::Host;
+use trenza_tunnel::{Stats, VehicleTunnel};
+use trenza_wire::control::ServiceState;
+
+use self::sessions::Sessions;
+use super::dialer::Dialer;
+use super::forward::FeedSample;
+use crate::config::{AgentConfig, AgentTunnel, ClassName};
+use crate::routing::start_agent_host;
+
+pub struct Tunnel {
+    pub host: Arc<Host>,
+    /// One for each class that a flow can have, most urgent first.
+    pub dialers: Vec<Arc<Dialer>>,
+    data_path: Arc<VehicleTunnel>,
+    sessions: Arc<Sessions>,
+}
+
+impl Tunnel {
+    /// Creates the device and its routes, and starts asking for sessions.
+    pub fn spawn(config: &AgentConfig, tunnel: &AgentTunnel, endpoint: &Endpoint) -> Result<Self> {
+        let (host, mut queues) = start_agent_host(config, tunnel)?;
+        let queue = queues.pop().context("the tunnel's device has no queue")?;
+        let data_path = Arc::new(VehicleTunnel::start(tunnel.options.clone(), queue)?);
+        let is_used = |name: &ClassName| {
+            let mut classes = tunnel.options.rules.iter().map(|rule| rule.class);
+            *name == ClassName::Standard || classes.any(|class| class == Class::from(*name))
+        };
+        let classes = ClassName::list_all().into_iter().filter(is_used);
+        let classes = classes.filter(|name| config.carries_class(*name));
+        let dial = |name: ClassName| (name, Dialer::spawn(endpoint, "tunnel", name.into(), None));
+        let dialers = Vec::from_iter(classes.map(dial));
+        tokio::spawn(rtt::follow_links(endpoint.clone(), Arc::clone(&data_path)));
+        Ok(Self {
+            host,
+            sessions: Sessions::spawn(&data_path, &dialers),
+            dialers: dialers.into_iter().map(|(_, dialer)| dialer).collect(),
+            data_path,
+        })
+    }
+
+    /// Resets the streams, and waits until the connectors know it.
+    pub async fn stop(&self) {
+        let clients = self.sessions.stop();
+        join_all(clients.iter().map(|client| client.deliver_resets())).await;
+    }
+
+    #[allow(dead_code)]
+    pub fn get_stats(&self) -> Stats {
+        self.data_path.get_stats()
+    }
+
+    /// Whether a connector has issued a session, and has not been silent for long.
+    pub fn is_up(&self) -> bool {
+        self.data_path.is_up()
+    }
+
+    /// The state of the `realtime` flows, once there has been one.
+    pub fn sample_feed(&self) -> Option<FeedSample> {
+        let status = self.data_path.get_realtime_status();
+        let connection = self.dialers.first()?.watch_connection().borrow().clone();
+        let is_connected = connection.is_some_and(|connection| !connection.is_stalled());
+        let lacks_connector = is_connected && status.age > Duration::ZERO && !self.is_up();
+        (status != Default::default()).then(|| FeedSample {
+            age: status.age,
+            sent_bytes: status.sent_bytes,
+            is_connected,
+            error: lacks_connector.then(|| "tunnel: no connector answers".into()),
+            warning: None,
+            // The flows' own TCP runs end to end, so the agent cannot see whether a service reads.
+            service_state: ServiceState::Unverified,
+            is_active: status.age > Duration::ZERO,
+        })
+    }
+}

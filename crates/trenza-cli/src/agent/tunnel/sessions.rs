@@ -1,0 +1,139 @@
+//! Keeps a session of each class with each of the tunnel's connectors.
+//!
+//! Invariant: the data path has the latest session of each client. It loses one only if a working gateway
+//! has not renewed it, so the vehicle's own outage removes no connector.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::time::{Instant, timeout};
+use tracing::warn;
+use trenza::resumable::{Client, ClientConfig, Session};
+use trenza_tunnel::{HubId, HubSession, MAX_HUB_COUNT, VehicleTunnel};
+use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
+
+use crate::agent::dialer::Dialer;
+use crate::config::{ClassName, Name};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a session stays in use while a working gateway does not reach its connector.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The `index` of a session request. `None` asks for the gateway's best connector, and sorts first.
+type Index = Option<u8>;
+
+pub struct Sessions {
+    tunnel: Arc<VehicleTunnel>,
+    dialers: Vec<(ClassName, Arc<Dialer>)>,
+    /// By the request's index and the position in `dialers`. `None` once the agent stops.
+    clients: Mutex<Option<BTreeMap<(Index, usize), ClientState>>>,
+}
+
+struct ClientState {
+    client: Client,
+    session: Option<HubSession>,
+}
+
+impl Sessions {
+    pub fn spawn(tunnel: &Arc<VehicleTunnel>, dialers: &[(ClassName, Arc<Dialer>)]) -> Arc<Self> {
+        let sessions = Arc::new(Self {
+            tunnel: Arc::clone(tunnel),
+            dialers: dialers.to_vec(),
+            clients: Mutex::new(Some(BTreeMap::new())),
+        });
+        // The other classes ask only for the connectors that exist.
+        for index in (0..MAX_HUB_COUNT as u8).map(Some).chain([None]) {
+            sessions.start_client(index, 0);
+        }
+        sessions
+    }
+
+    /// Resets all streams, and returns their clients.
+    pub fn stop(&self) -> Vec<Client> {
+        let clients = self.clients.lock().unwrap().take().unwrap_or_default();
+        self.tunnel.set_sessions(Vec::new());
+        clients.into_values().map(|state| state.client).collect()
+    }
+
+    fn start_client(self: &Arc<Self>, index: Index, position: usize) {
+        let mut clients = self.clients.lock().unwrap();
+        if let (Some(clients), Some((class, dialer))) = (&mut *clients, self.dialers.get(position))
+            && !clients.contains_key(&(index, position))
+            && let Ok(client) = create_client(dialer, *class, index)
+        {
+            tokio::spawn(Arc::clone(self).follow_client(client.clone(), index, position));
+            let session = None;
+            clients.insert((index, position), ClientState { client, session });
+        }
+    }
+
+    async fn follow_client(self: Arc<Self>, client: Client, index: Index, position: usize) {
+        let (class, dialer) = &self.dialers[position];
+        let (mut renewal_time, mut has_session, mut has_warned) = (Instant::now(), false, false);
+        loop {
+            let result = timeout(CHECK_INTERVAL, client.session()).await;
+            if let Ok(Ok(session)) = result {
+                (renewal_time, has_session, has_warned) = (Instant::now(), true, false);
+                let label = session.label().to_vec().into();
+                self.publish_session((index, position), describe_session(session, *class));
+                if index.is_some() {
+                    (1..self.dialers.len()).for_each(|other| self.start_client(index, other));
+                }
+                let _ = timeout(CHECK_INTERVAL, client.wait_for_other_label(Some(&label))).await;
+                continue;
+            }
+            let connection = dialer.watch_connection().borrow().clone();
+            if connection.is_none_or(|connection| connection.is_stalled()) {
+                renewal_time = Instant::now();
+            } else if renewal_time.elapsed() >= RENEWAL_TIMEOUT && std::mem::take(&mut has_session)
+            {
+                self.publish_session((index, position), None);
+            }
+            if let Ok(Err(error)) = result {
+                if index.is_none() && !std::mem::replace(&mut has_warned, true) {
+                    warn!(%error, "the gateway has no [tunnel] with connectors");
+                }
+                // A reload can give the gateway a tunnel while the connection lasts.
+                tokio::time::sleep(RENEWAL_TIMEOUT).await;
+                client.repeat_session_request();
+            }
+        }
+    }
+
+    fn publish_session(&self, key: (Index, usize), session: Option<HubSession>) {
+        if let Some(clients) = &mut *self.clients.lock().unwrap()
+            && let Some(state) = clients.get_mut(&key)
+        {
+            state.session = session;
+            let sessions = clients.values().filter_map(|state| state.session.clone());
+            self.tunnel.set_sessions(sessions.collect());
+        }
+    }
+}
+
+fn create_client(dialer: &Arc<Dialer>, class: ClassName, index: Index) -> Result<Client> {
+    let (mut config, service) = (ClientConfig::new(class.into()), Name::tunnel());
+    let _ = index;
+    let request = Request::Session { service, class };
+    config.session_prefix = encode_message(&request)?.into();
+    // The connector's credentials can change while the connection to the gateway lasts.
+    config.retried_codes = vec![Refusal::Unauthorized as u64];
+    Ok(dialer.create_resumable_client(config))
+}
+
+fn describe_session(session: Session, class: ClassName) -> Option<HubSession> {
+    let instance = InstanceId(session.label().try_into().ok()?);
+    let request = Request::Attach {
+        service: Name::tunnel(),
+        class,
+        instance,
+    };
+    Some(HubSession {
+        hub: HubId(u64::from_be_bytes(instance.0)),
+        class: class.into(),
+        session,
+        prefix: encode_message(&request).ok()?.into(),
+    })
+}
