@@ -1,7 +1,6 @@
 //! The implementation of the `trenza` command.
 
 mod agent;
-pub mod allocator;
 mod cert;
 mod check;
 mod command;
@@ -19,4 +18,5 @@ mod status;
 mod store_command;
 
 pub use command::run_command_line;
+pub use trenza_linux::allocator;
 pub use trenza_testbed as testbed;

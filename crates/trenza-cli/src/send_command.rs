@@ -9,7 +9,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::StreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::time::{Instant, sleep_until};
-use trenza_upload::{AgentAddress, Sender, SourceFile, UploadEvent, UploadSlots};
+use trenza_upload::{AgentAddress, Sender, SourceFile, UploadError, UploadEvent, UploadSlots};
 use trenza_wire::control_socket::fetch_status;
 use trenza_wire::status::Status;
 
@@ -101,7 +101,7 @@ impl Progress {
         }
     }
 
-    async fn upload(&self, sender: &Sender<'_>, path: &Path) -> Result<String> {
+    async fn upload(&self, sender: &Sender<'_>, path: &Path) -> Result<String, UploadError> {
         let source = SourceFile::open(path).await?;
         let (shown_bytes, max_acknowledged_bytes) = (Cell::new(0), Cell::new(0));
         let completion_timeout = Duration::from_secs(source.fingerprint.size / MIN_COMPLETION_RATE);

@@ -2,7 +2,7 @@
 
 /// Where the kernel's ID cannot be read, the result is random, so each start counts as a reboot.
 pub fn read_boot_id() -> String {
-    match std::fs::read_to_string("/proc/sys/kernel/random/boot_id") {
+    match procfs::sys::kernel::random::boot_id() {
         Ok(text) if !text.trim().is_empty() => text.trim().to_owned(),
         _ => format!("{:032x}", rand::random::<u128>()),
     }

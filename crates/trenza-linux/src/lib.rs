@@ -5,10 +5,14 @@
     reason = "only the programs of this workspace use the crate"
 )]
 
+pub mod allocator;
 pub mod boot_id;
 pub mod descriptors;
+pub mod file;
+pub mod isolation;
 pub mod listener;
 pub mod peer_socket;
 pub mod socket;
 pub mod state_file;
 pub mod tcp_info;
+pub mod thread;

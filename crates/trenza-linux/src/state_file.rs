@@ -60,11 +60,20 @@ impl StateFile {
 /// orders the writers of `path`, because they share one temporary name, so that crashes leave no
 /// more than one stale file.
 pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<fs_err::File> {
-    let temporary_path = path.with_extension("new");
-    let mut file = fs_err::File::create(&temporary_path)?;
-    file.write_all(content)?;
-    file.sync_data()?;
-    fs_err::rename(temporary_path, path)?;
+    replace_file_through(path, &path.with_extension("new"), content)
+}
+
+/// Like [`replace_file`], for a file that several processes write, each with its own `temporary_path`.
+pub fn replace_file_through(
+    path: &Path,
+    temporary_path: &Path,
+    content: &[u8],
+) -> io::Result<fs_err::File> {
+    let mut file = fs_err::File::create(temporary_path)?;
+    (file.write_all(content))
+        .and_then(|()| file.sync_all())
+        .and_then(|()| fs_err::rename(temporary_path, path))
+        .inspect_err(|_| drop(fs_err::remove_file(temporary_path)))?;
     fs_err::File::open(path.with_file_name("."))?.sync_all()?;
     Ok(file)
 }

@@ -1,5 +1,7 @@
 //! Real gateway, connector and agent processes on loopback, joined by emulated links.
 
+#![forbid(unsafe_code)]
+
 mod connectors;
 mod feed;
 mod network;

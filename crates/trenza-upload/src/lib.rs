@@ -3,12 +3,14 @@
 //! `trenza send` and the spool directory both use [`sender`], which talks through the agent's
 //! control socket to [`receiver`] on a gateway.
 
+#![deny(unsafe_code)]
 #![allow(
     missing_docs,
     reason = "only the programs of this workspace use the crate"
 )]
 
 mod counters;
+mod error;
 mod mount_table;
 mod name;
 mod receiver;
@@ -24,6 +26,7 @@ mod transfer;
 use trenza_wire::upload::{FailureKind, Manifest, PART_LENGTH, Reply};
 
 pub use self::counters::UploadCounters;
+pub use self::error::UploadError;
 pub use self::receiver::UploadReceiver;
 pub use self::sender::{AgentAddress, LocalRelay, Sender, UploadEvent};
 pub use self::slots::UploadSlots;
@@ -49,15 +52,4 @@ pub const AGENT_BUFFER_BUDGET: usize = VEHICLE_BUFFER_BUDGET / 2;
 /// What the upload of a file of `size` bytes counts against those budgets.
 pub fn compute_buffer_cost(size: u64) -> u32 {
     size.clamp(MIN_BUFFER_COST, PART_LENGTH) as u32
-}
-
-/// On a gateway, an error that carries one of these is not a failure of the store.
-#[derive(Debug, thiserror::Error)]
-enum Cause {
-    #[error("the upload is rejected")]
-    Rejected,
-    #[error("the transfer was interrupted")]
-    Interrupted,
-    #[error("other uploads have filled the store")]
-    NoSpace,
 }

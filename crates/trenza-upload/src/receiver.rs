@@ -19,7 +19,8 @@ use super::name::validate_file;
 use super::sender_check::{SenderCheck, confirm_vehicle, wait_for_other_sender};
 use super::store::{Store, StoreClaims, StoreLocation};
 use super::transfer::{Progress, Transfer};
-use super::{Cause, FailureKind, Manifest, Reply, UploadCounters, compute_buffer_cost};
+use super::{Manifest, Reply, UploadCounters, compute_buffer_cost};
+use crate::error::SaveError;
 
 /// While the store completes a file, progress is repeated this often so that the sender keeps waiting.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
@@ -106,7 +107,9 @@ impl UploadReceiver {
             self.active_files.lock().unwrap().remove(&key);
             result
         } else {
-            Err(anyhow!("another upload of this file is in progress").context(Cause::Interrupted))
+            Err(SaveError::Interrupted(anyhow!(
+                "another upload of this file is in progress"
+            )))
         };
         let (file, size) = (&manifest.name, manifest.size);
         let reply = match result {
@@ -115,19 +118,13 @@ impl UploadReceiver {
                 Reply::Saved { name }
             }
             Err(error) => {
-                let description = format!("{error:#}");
-                let kind = match error.downcast_ref() {
-                    Some(Cause::Interrupted | Cause::NoSpace) => FailureKind::Interrupted,
-                    Some(Cause::Rejected) => FailureKind::Rejected,
-                    None => FailureKind::NotStored,
-                };
-                if let Some(Cause::Interrupted) = error.downcast_ref() {
-                    debug!(vehicle, file, error = description, "upload interrupted");
-                } else {
-                    warn!(vehicle, file, error = description, "upload failed");
+                let is_interrupted = matches!(error, SaveError::Interrupted(_));
+                let (reply, error) = error.into_reply();
+                match is_interrupted {
+                    true => debug!(vehicle, file, error, "upload interrupted"),
+                    false => warn!(vehicle, file, error, "upload failed"),
                 }
-                let lacks_space = matches!(error.downcast_ref(), Some(Cause::NoSpace));
-                kind.build_reply(error.root_cause(), lacks_space)
+                reply
             }
         };
         self.counters.record_end(size, &reply);
@@ -144,8 +141,8 @@ impl UploadReceiver {
         manifest: &Manifest,
         stream: &mut Stream,
         other_attempts: &Notify,
-    ) -> Result<String> {
-        validate_file(&manifest.name, manifest.size).context(Cause::Rejected)?;
+    ) -> Result<String, SaveError> {
+        validate_file(&manifest.name, manifest.size).map_err(SaveError::Rejected)?;
         // This is no rejection of the file: the agent then tries another gateway.
         let store = (self.store.as_ref()).context("the gateway has no upload_store")?;
         let store = store.as_ref().map_err(|error| anyhow!("{error}"))?;
@@ -154,10 +151,12 @@ impl UploadReceiver {
             .try_acquire_many(compute_buffer_cost(manifest.size))
             .ok())
         .context("the vehicle has too many uploads in progress")
-        .context(Cause::Interrupted)?;
+        .map_err(SaveError::Interrupted)?;
         // An attempt that waited during a pause takes no slot until its vehicle has answered.
         let pause_guard = stream.receive.connection().create_pause_guard();
-        confirm_vehicle(&pause_guard).await?;
+        confirm_vehicle(&pause_guard)
+            .await
+            .map_err(SaveError::Interrupted)?;
         let needs_slot = manifest.has_several_parts() && store.reads_in_bursts();
         let window_slot = needs_slot.then(|| self.window_slots.try_acquire());
         if matches!(window_slot, Some(Err(_))) {

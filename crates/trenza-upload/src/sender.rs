@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Error, Result, bail};
+use anyhow::{Result, anyhow};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
@@ -13,6 +13,7 @@ use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, read_message};
 
 use super::source::SourceFile;
 use super::{FailureKind, Manifest, Reply};
+use crate::error::UploadError;
 
 const MAX_RESUME_DELAY: Duration = Duration::from_secs(2);
 /// Long, because each attempt against a full store wastes a part's worth of metered data.
@@ -77,7 +78,7 @@ impl Sender<'_> {
         &self,
         source: &SourceFile,
         on_event: impl Fn(UploadEvent<'_>),
-    ) -> Result<Receipt> {
+    ) -> Result<Receipt, UploadError> {
         let on_hashing = || on_event(UploadEvent::Hashing);
         let manifest = source.build_manifest(on_hashing).await?;
         let sha256 = manifest.sha256;
@@ -110,7 +111,10 @@ impl Sender<'_> {
                     (kind, reason.replace(char::is_control, " "))
                 }
                 Reply::Progress { saved_bytes, .. } => {
-                    bail!("the gateway reported saved_bytes = {saved_bytes}, past the file's end")
+                    return Err(anyhow!(
+                        "the gateway reported saved_bytes = {saved_bytes}, past the file's end"
+                    )
+                    .into());
                 }
             };
             if kind == FailureKind::NotStored {
@@ -121,7 +125,7 @@ impl Sender<'_> {
             }
             if kind == FailureKind::Rejected || store_failure_count >= self.max_store_failure_count
             {
-                bail!(reason);
+                return Err(anyhow!(reason).into());
             }
             on_event(UploadEvent::Retrying(&reason));
             match kind {
@@ -137,7 +141,7 @@ impl Sender<'_> {
         source: &SourceFile,
         manifest: &Manifest,
         on_event: &impl Fn(UploadEvent<'_>),
-    ) -> Result<Reply> {
+    ) -> Result<Reply, UploadError> {
         let (mut reader, writer) = socket.split();
         let mut offset = 0;
         if manifest.has_several_parts() {
@@ -172,7 +176,7 @@ impl Sender<'_> {
 
 /// The agent's buffers can hold the end of a file for a whole outage. It discards them once the
 /// attempt ends, so that the gateway completes no truncated copy.
-async fn wait_for_change(source: &SourceFile) -> Error {
+async fn wait_for_change(source: &SourceFile) -> UploadError {
     loop {
         tokio::time::sleep(CHANGE_CHECK_INTERVAL).await;
         if let Err(error) = source.ensure_unchanged() {
@@ -195,7 +199,7 @@ async fn write_content(
     mut offset: u64,
     mut writer: WriteHalf<'_>,
     on_event: &impl Fn(UploadEvent<'_>),
-) -> Result<()> {
+) -> Result<(), UploadError> {
     while offset < manifest.size {
         let chunk = source.read_chunk(offset).await?;
         offset += chunk.len() as u64;

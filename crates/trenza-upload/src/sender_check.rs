@@ -7,9 +7,7 @@ use anyhow::{Context, Result, bail};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use trenza::PauseGuard;
-
-use super::Cause;
-use super::store::forward_wakes;
+use trenza_linux::isolation::forward_wakes;
 
 /// The store's slots are held during a check, and the vehicle may have moved to another gateway.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -35,7 +33,6 @@ impl SenderCheck {
         let _ = self.0.send(reply_sender);
         (reply.await.ok())
             .context("the sender has abandoned the attempt, or has not answered after a pause")
-            .context(Cause::Interrupted)
     }
 }
 
@@ -56,7 +53,7 @@ impl CheckRequests {
 /// Waits for the vehicle's answer if this node was paused.
 pub async fn confirm_vehicle(guard: &PauseGuard) -> Result<()> {
     let result = timeout(CONFIRMATION_TIMEOUT, guard.confirm_peer()).await;
-    (result.context(Cause::Interrupted)?).context(Cause::Interrupted)
+    Ok(result??)
 }
 
 /// Waits for the next of `other_attempts`, which shows that a sender still has the same name and content.

@@ -5,20 +5,21 @@ mod writers;
 
 use std::fs::{File, Metadata};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use aws_lc_rs::digest::{self, SHA256};
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
+use trenza_linux::file::check_write_errors;
 
 use self::writers::has_writer;
 use super::Manifest;
 use super::name::validate_file;
+use crate::error::{UploadError, report_change_unless};
 
 /// Bytes in one read.
 const CHUNK_LENGTH: u64 = 64 << 10;
@@ -28,11 +29,6 @@ const HASH_TURN_LENGTH: u64 = 4 << 20;
 const MAX_VERIFICATION_COUNT: usize = 3;
 /// Delay before a file on which another process has a write lease is opened again.
 const LEASE_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// The file was modified after its upload began.
-#[derive(Debug, thiserror::Error)]
-#[error("the file changed during the upload")]
-pub struct FileChanged;
 
 /// Survives a rename and a new mount of the disk. Most writes change it, but not one through a
 /// memory mapping, or one whose writer restores the mtime. Part of the spool's stored format.
@@ -118,7 +114,7 @@ impl SourceFile {
     }
 
     /// Hashes the content, and calls `on_progress` after each step.
-    pub async fn build_manifest(&self, on_progress: impl Fn()) -> Result<Manifest> {
+    pub async fn build_manifest(&self, on_progress: impl Fn()) -> Result<Manifest, UploadError> {
         Ok(Manifest {
             name: self.name.clone(),
             size: self.fingerprint.size,
@@ -126,9 +122,13 @@ impl SourceFile {
         })
     }
 
-    /// Fails with [`FileChanged`] unless the present content has the hash `sha256`. It reads the
+    /// Fails with [`UploadError::FileChanged`] unless the present content has the hash `sha256`. It reads the
     /// whole file, because no timestamp shows every write through a memory mapping.
-    pub async fn verify_content(&self, sha256: &[u8; 32], on_progress: impl Fn()) -> Result<()> {
+    pub async fn verify_content(
+        &self,
+        sha256: &[u8; 32],
+        on_progress: impl Fn(),
+    ) -> Result<(), UploadError> {
         self.verify_version(sha256, on_progress).await.map(drop)
     }
 
@@ -137,18 +137,15 @@ impl SourceFile {
         &self,
         sha256: &[u8; 32],
         on_progress: impl Fn(),
-    ) -> Result<(i64, i64)> {
+    ) -> Result<(i64, i64), UploadError> {
         for _ in 0..MAX_VERIFICATION_COUNT {
             let change_time = get_change_time(&self.file.metadata()?);
-            ensure!(
-                self.compute_hash(&on_progress).await? == *sha256,
-                FileChanged
-            );
+            report_change_unless(self.compute_hash(&on_progress).await? == *sha256)?;
             if get_change_time(&self.file.metadata()?) == change_time {
                 return Ok(change_time);
             }
         }
-        Err(FileChanged.into())
+        Err(UploadError::FileChanged)
     }
 
     /// Whether the ctime, which no writer can restore, has changed since the file was opened.
@@ -158,7 +155,7 @@ impl SourceFile {
 
     /// Like [`Self::verify_content`], but also fails if the file has a writer. The lease comes first, so
     /// that the hash covers every write of a writer that ends during it.
-    pub async fn verify_finished_content(&mut self, sha256: &[u8; 32]) -> Result<()> {
+    pub async fn verify_finished_content(&mut self, sha256: &[u8; 32]) -> Result<(), UploadError> {
         let source = self.clone();
         tokio::task::spawn_blocking(move || source.ensure_finished()).await??;
         self.verified_change_time = self.verify_version(sha256, || ()).await?;
@@ -174,7 +171,7 @@ impl SourceFile {
         &mut self,
         sha256: &[u8; 32],
         on_progress: impl Fn(),
-    ) -> Result<()> {
+    ) -> Result<(), UploadError> {
         let change_time = get_change_time(&self.file.metadata()?);
         if change_time != self.verified_change_time {
             self.verify_content(sha256, on_progress).await?;
@@ -183,7 +180,7 @@ impl SourceFile {
         Ok(())
     }
 
-    async fn compute_hash(&self, on_progress: impl Fn()) -> Result<[u8; 32]> {
+    async fn compute_hash(&self, on_progress: impl Fn()) -> Result<[u8; 32], UploadError> {
         let size = self.fingerprint.size;
         let mut hash = digest::Context::new(&SHA256);
         for start in (0..size).step_by(HASH_TURN_LENGTH as usize) {
@@ -193,7 +190,7 @@ impl SourceFile {
                 for offset in (start..end).step_by(CHUNK_LENGTH as usize) {
                     hash.update(&source.read_chunk_blocking(offset)?);
                 }
-                anyhow::Ok(hash)
+                Ok::<_, UploadError>(hash)
             };
             hash = spawn_blocking(hash_turn).await??;
             on_progress();
@@ -204,25 +201,27 @@ impl SourceFile {
     }
 
     /// Files of procfs, and of some FUSE and network file systems, are longer than `stat` reports.
-    fn ensure_end_of_file(&self) -> Result<()> {
+    fn ensure_end_of_file(&self) -> Result<(), UploadError> {
         let size = self.fingerprint.size;
         let extra_length = self.file.read_at(&mut [0], size)?;
         self.ensure_unchanged()?;
-        ensure!(
-            extra_length == 0,
-            "the file has more than its reported size of {size} bytes; send a copy of it"
-        );
+        if extra_length > 0 {
+            return Err(anyhow!(
+                "the file has more than its reported size of {size} bytes; send a copy of it"
+            )
+            .into());
+        }
         Ok(())
     }
 
-    /// Reads the chunk at `offset`. It fails with [`FileChanged`] rather than return a chunk of a
+    /// Reads the chunk at `offset`. It fails with [`UploadError::FileChanged`] rather than return a chunk of a
     /// file that has grown, so that the gateway never completes a truncated copy.
-    pub async fn read_chunk(&self, offset: u64) -> Result<Vec<u8>> {
+    pub async fn read_chunk(&self, offset: u64) -> Result<Vec<u8>, UploadError> {
         let source = self.clone();
         spawn_blocking(move || source.read_chunk_blocking(offset)).await?
     }
 
-    pub fn read_chunk_blocking(&self, offset: u64) -> Result<Vec<u8>> {
+    pub fn read_chunk_blocking(&self, offset: u64) -> Result<Vec<u8>, UploadError> {
         let mut chunk = vec![0; CHUNK_LENGTH.min(self.fingerprint.size - offset) as usize];
         let result = self.file.read_exact_at(&mut chunk, offset);
         self.ensure_unchanged()?;
@@ -237,41 +236,33 @@ impl SourceFile {
     /// Fails if a write of the file's pages has failed, which a `syncfs` may have reported with an
     /// earlier batch. Unlike [`Self::sync`], it costs no flush of the disk.
     pub fn check_writeback(&self) -> io::Result<()> {
-        let (descriptor, flags) = (self.file.as_raw_fd(), libc::SYNC_FILE_RANGE_WAIT_BEFORE);
-        // SAFETY: the descriptor is open, and the call takes no pointer.
-        match unsafe { libc::sync_file_range(descriptor, 0, 0, flags) } {
-            -1 => Err(io::Error::last_os_error()),
-            _ => Ok(()),
-        }
+        check_write_errors(&self.file)
     }
 
     pub fn read_metadata(&self) -> io::Result<Metadata> {
         self.file.metadata()
     }
 
-    pub fn ensure_unchanged(&self) -> Result<()> {
+    pub fn ensure_unchanged(&self) -> Result<(), UploadError> {
         let fingerprint = Fingerprint::from(&self.file.metadata()?);
-        ensure!(fingerprint == self.fingerprint, FileChanged);
+        report_change_unless(fingerprint == self.fingerprint)?;
         Ok(())
     }
 
-    /// Fails with [`FileChanged`] if `metadata` describes another file.
-    pub fn ensure_same_file(&self, metadata: &Metadata) -> Result<()> {
+    /// Fails with [`UploadError::FileChanged`] if `metadata` describes another file.
+    pub fn ensure_same_file(&self, metadata: &Metadata) -> Result<(), UploadError> {
         let get_id = |metadata: &Metadata| (metadata.dev(), metadata.ino());
-        ensure!(
-            get_id(metadata) == get_id(&self.file.metadata()?),
-            FileChanged
-        );
+        report_change_unless(get_id(metadata) == get_id(&self.file.metadata()?))?;
         Ok(())
     }
 
-    /// Fails with [`FileChanged`] if the file has been written since it was opened, or still can be.
-    pub fn ensure_finished(&self) -> Result<()> {
+    /// Fails with [`UploadError::FileChanged`] if the file has been written since it was opened, or still can be.
+    pub fn ensure_finished(&self) -> Result<(), UploadError> {
         for file in [&self.file].into_iter().chain(&self.upper_file) {
-            ensure!(!has_writer(file)?, FileChanged);
+            report_change_unless(!has_writer(file)?)?;
         }
         if self.hides_mappings {
-            ensure!(!mappings::has_writable_mapping(&self.file)?, FileChanged);
+            report_change_unless(!mappings::has_writable_mapping(&self.file)?)?;
         }
         self.ensure_unchanged()
     }

@@ -4,7 +4,6 @@
 mod claim;
 mod directory;
 mod heartbeat;
-mod isolation;
 mod location;
 mod runtime;
 mod s3;
@@ -17,25 +16,26 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use trenza_linux::descriptors::compute_reserve;
+use trenza_linux::isolation::forward_wakes;
 use trenza_wire::backoff::Backoff;
 
 pub use self::claim::{StoreClaim, StoreClaims, StoreId};
 pub use self::directory::Adoption;
 use self::directory::DirectoryStore;
 use self::heartbeat::Heartbeat;
-pub use self::isolation::forward_wakes;
 pub use self::location::StoreLocation;
 use self::runtime::{StoreRuntime, THREAD_COUNT};
 use self::s3::S3Store;
 use super::name::insert_name_tag;
 use super::sender_check::SenderCheck;
 use super::transfer::Transfer;
-use super::{Cause, Manifest, PART_LENGTH};
+use super::{Manifest, PART_LENGTH};
+use crate::error::SaveError;
 
 /// Holds unfinished uploads. Change the version if an earlier release would misread them.
 const WORK_PREFIX: &str = ".trenza/v1";
@@ -51,10 +51,6 @@ tokio::task_local! {
     /// The check of the task's upload, for the S3 client's own retries of a conditional write.
     static SENDER_CHECK: SenderCheck;
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("the content does not match its SHA-256 hash")]
-struct HashMismatch;
 
 enum Backend {
     Directory(Box<DirectoryStore>),
@@ -150,7 +146,7 @@ impl Store {
         manifest: &Manifest,
         transfer: Transfer,
         sender_check: SenderCheck,
-    ) -> Result<impl Future<Output = Result<String>> + use<>> {
+    ) -> Result<impl Future<Output = Result<String, SaveError>> + use<>> {
         // Each would hold its buffers for as long as the store blocks.
         let mut attempts = self.stalled_attempts.lock().unwrap();
         attempts.retain(|attempt| !attempt.is_finished());
@@ -174,14 +170,14 @@ impl Store {
         let stalled_attempts = Arc::clone(&self.stalled_attempts);
         Ok(async move {
             tokio::select! {
-                biased;
-                result = forward_wakes(&mut task) => result?,
-                error = upload.heartbeat.wait_for_stall() => {
-                    task.abort();
-                    stalled_attempts.lock().unwrap().push(task.abort_handle());
-                    Err(error)
-                }
-            }
+                            biased;
+                            result = forward_wakes(&mut task) => result?,
+                            error = upload.heartbeat.wait_for_stall() => {
+                                task.abort();
+                                stalled_attempts.lock().unwrap().push(task.abort_handle());
+            Err(error.into())
+                            }
+                        }
         })
     }
 }
@@ -204,9 +200,13 @@ fn create_small_file_slots() -> Semaphore {
 }
 
 impl Backend {
-    async fn save_file(&self, upload: &Upload, mut transfer: Transfer) -> Result<String> {
+    async fn save_file(
+        &self,
+        upload: &Upload,
+        mut transfer: Transfer,
+    ) -> Result<String, SaveError> {
         if let Self::S3(_) = self {
-            s3::validate_name(&upload.manifest.name).context(Cause::Rejected)?;
+            s3::validate_name(&upload.manifest.name).map_err(SaveError::Rejected)?;
         }
         if upload.manifest.has_several_parts() {
             return match self {
@@ -277,9 +277,18 @@ impl Upload {
             .map(move |start| start..size.min(start + PART_LENGTH))
     }
 
-    fn verify_hash(&self, hash: Sha256) -> Result<()> {
-        ensure!(self.compare_hash(hash) == KeyContent::Same, HashMismatch);
-        Ok(())
+    async fn confirm_sender(&self) -> Result<(), SaveError> {
+        self.sender_check
+            .confirm_sender()
+            .await
+            .map_err(SaveError::Interrupted)
+    }
+
+    fn verify_hash(&self, hash: Sha256) -> Result<(), SaveError> {
+        match self.compare_hash(hash) {
+            KeyContent::Same => Ok(()),
+            _ => Err(SaveError::Damaged(None)),
+        }
     }
 
     fn compare_hash(&self, hash: Sha256) -> KeyContent {
@@ -291,9 +300,9 @@ impl Upload {
 
     /// Returns the first of the file's names that holds it after `create_if_absent`. That function
     /// gets a key and reports what it then holds. It is atomic, so no saved file is ever replaced.
-    async fn publish<F>(&self, create_if_absent: impl Fn(String) -> F) -> Result<String>
+    async fn publish<F>(&self, create_if_absent: impl Fn(String) -> F) -> Result<String, SaveError>
     where
-        F: Future<Output = Result<KeyContent>>,
+        F: Future<Output = Result<KeyContent, SaveError>>,
     {
         let [own_name, tagged_name] = self.list_names();
         let random_tag = hex::encode(rand::random::<[u8; NAME_TAG_LENGTH]>());
@@ -306,14 +315,13 @@ impl Upload {
             }
             let mut backoff = Backoff::new(MAX_CONFLICT_DELAY);
             for _ in 0..MAX_CONFLICT_COUNT {
-                (self
-                    .heartbeat
-                    .wait_for_sender(self.sender_check.confirm_sender()))
-                .await?;
+                self.heartbeat
+                    .wait_for_sender(self.confirm_sender())
+                    .await?;
                 content = match create_if_absent(self.build_key(&name)).await {
                     Ok(content) => content,
                     // A check that fails within the S3 client is no failure of the store.
-                    Err(error) => return self.sender_check.confirm_sender().await.and(Err(error)),
+                    Err(error) => return self.confirm_sender().await.and(Err(error)),
                 };
                 match content {
                     KeyContent::Same => return Ok(name),
@@ -322,9 +330,12 @@ impl Upload {
                     KeyContent::Absent => backoff.sleep().await,
                 }
             }
-            bail!("the store refused {MAX_CONFLICT_COUNT} writes of the free name {name:?}");
+            return Err(anyhow!(
+                "the store refused {MAX_CONFLICT_COUNT} writes of the free name {name:?}"
+            )
+            .into());
         }
-        bail!("other files have the names {:?}", self.list_names())
+        Err(anyhow!("other files have the names {:?}", self.list_names()).into())
     }
 }
 

@@ -12,9 +12,10 @@ use object_store::PutPayload;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{mpsc, watch};
 use trenza::StreamSink;
+use trenza_linux::isolation::forward_wakes;
 
-use super::store::forward_wakes;
-use super::{Cause, PART_LENGTH};
+use super::PART_LENGTH;
+use crate::error::SaveError;
 
 /// Bytes that the worker collects before it wakes a store thread.
 const CHUNK_LENGTH: u64 = 256 << 10;
@@ -87,14 +88,14 @@ impl Transfer {
     }
 
     /// Returns the next bytes, which lie within one part. Cancel-safe.
-    pub async fn read_chunk(&mut self) -> Result<PutPayload> {
+    pub async fn read_chunk(&mut self) -> Result<PutPayload, SaveError> {
         (self.chunks.recv().await)
             .context("the stream ended before the end of the file")
-            .context(Cause::Interrupted)
+            .map_err(SaveError::Interrupted)
     }
 
     /// Returns the next part, which has `length` bytes.
-    pub async fn read_part(&mut self, length: u64) -> Result<PutPayload> {
+    pub async fn read_part(&mut self, length: u64) -> Result<PutPayload, SaveError> {
         let (mut blocks, mut read_length) = (Vec::new(), 0);
         while read_length < length {
             let chunk = self.read_chunk().await?;

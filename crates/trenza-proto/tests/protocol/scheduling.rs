@@ -138,7 +138,7 @@ fn acknowledgments_that_overtake_each_other_cause_no_spurious_loss() {
 }
 
 #[test]
-#[ignore = "takes minutes, and needs 16 cores"]
+#[ignore = "a measurement that takes five cores for about ten minutes"]
 fn adding_a_path_never_lowers_a_streams_rate_at_any_rtt_or_loss() {
     let list_links = |rates: &[u64]| {
         let mut links = Vec::new();

@@ -11,8 +11,9 @@ use std::time::UNIX_EPOCH;
 use anyhow::Result;
 use rustix::fs::fstatfs;
 
+use crate::error::UploadError;
 use crate::mount_table::MountTable;
-use crate::source::{FileChanged, Fingerprint, SourceFile, get_change_time};
+use crate::source::{Fingerprint, SourceFile, get_change_time};
 
 const ENTRY_FLAGS: libc::c_int = libc::O_NOFOLLOW | libc::O_NONBLOCK;
 
@@ -108,12 +109,14 @@ impl Directory {
         })
     }
 
-    /// Fails with [`FileChanged`] if a producer has a write lease, as a file server does while it writes.
-    pub fn open_source(&self, name: impl AsRef<Path>) -> Result<SourceFile> {
+    /// Fails with [`UploadError::FileChanged`] if a producer has a write lease, as a file server does while it writes.
+    pub fn open_source(&self, name: impl AsRef<Path>) -> Result<SourceFile, UploadError> {
         let name = name.as_ref();
         let open_files = || io::Result::Ok((self.open_file(name)?, self.open_upper_file(name)?));
         let (file, upper_file) = match open_files() {
-            Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(FileChanged.into()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                return Err(UploadError::FileChanged);
+            }
             result => result?,
         };
         Ok(SourceFile::from_file(file, name)?.with_upper_file(upper_file, self.hides_mappings()))

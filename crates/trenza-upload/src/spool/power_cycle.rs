@@ -39,7 +39,7 @@ struct MountId {
 
 impl PowerCycleId {
     pub fn read(directory: &Directory) -> Result<Self> {
-        let boot_id = fs_err::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let boot_id = procfs::sys::kernel::random::boot_id()?;
         // An overlay has no disk of its own.
         let upper_root = (directory.get_upper_root()).and_then(|path| File::open(path).ok());
         let file = upper_root.as_ref().unwrap_or(directory.get_file());

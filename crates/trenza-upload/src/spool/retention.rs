@@ -36,8 +36,9 @@ use super::restored_name::{
     generate_tag, move_after_callback, move_to_restored_name, remove_name_record,
 };
 use super::sync_log::{Integrity, SyncLog};
+use crate::error::{UploadError, is_disk_full, report_change_unless};
 use crate::source::mappings::has_hidden_mappings;
-use crate::source::{FileChanged, SourceFile, get_change_time};
+use crate::source::{SourceFile, get_change_time};
 
 /// The retained files take at most the free bytes and the free inodes divided by this. They thus
 /// shrink to nothing as a producer fills the disk.
@@ -115,7 +116,7 @@ impl Retention {
         original_name: &str,
         sha256: [u8; 32],
         integrity: Integrity,
-    ) -> Result<()> {
+    ) -> Result<(), UploadError> {
         // A file that is known to have changed keeps its name in the spool.
         source.verify_if_changed(&sha256, || ()).await?;
         let name = SentName {
@@ -136,7 +137,11 @@ impl Retention {
     }
 
     /// Returns `None` if the disk has no space for the move.
-    fn move_file(&self, source: &SourceFile, name: SentName) -> Result<Option<FileId>> {
+    fn move_file(
+        &self,
+        source: &SourceFile,
+        name: SentName,
+    ) -> Result<Option<FileId>, UploadError> {
         let path = self.spool.join(&source.name);
         let metadata = ensure_removable(source, &path)?;
         let result = SentEntry::prepare(&self.spool, &name)
@@ -156,7 +161,11 @@ impl Retention {
     }
 
     /// A short name in the same directory, which no producer can replace, seldom needs space.
-    fn delete_from_full_disk(&self, source: &SourceFile, integrity: Integrity) -> Result<()> {
+    fn delete_from_full_disk(
+        &self,
+        source: &SourceFile,
+        integrity: Integrity,
+    ) -> Result<(), UploadError> {
         let old_path = self.spool.join(&source.name);
         let metadata = ensure_removable(source, &old_path)?;
         let path = (self.spool).join(format!("{RENAMED_FILE_PREFIX}{}", generate_tag()));
@@ -286,7 +295,11 @@ impl Retention {
         (self.files.lock()).end_check(id, file, outcome, Instant::now());
     }
 
-    async fn run_check(self: &Arc<Self>, id: FileId, file: &mut RetainedFile) -> Result<Outcome> {
+    async fn run_check(
+        self: &Arc<Self>,
+        id: FileId,
+        file: &mut RetainedFile,
+    ) -> Result<Outcome, UploadError> {
         let (spool, name) = (Arc::clone(&self.spool), file.name.clone());
         let Some((entry, source)) = spawn_blocking(move || open_file(&spool, &name)).await?? else {
             return Ok(Outcome::Gone);
@@ -295,7 +308,7 @@ impl Retention {
             let mut source = source?;
             source.verify_finished_content(&file.name.sha256).await?;
             file.change_time = source.get_verified_change_time();
-            anyhow::Ok(source)
+            Ok::<_, UploadError>(source)
         };
         let verification = verify_file.await;
         let (retention, name) = (Arc::clone(self), file.name.clone());
@@ -305,14 +318,14 @@ impl Retention {
             let confirm_verification = || {
                 let source = verification?;
                 let metadata = ensure_removable(&source, &path)?;
-                ensure!(!source.has_new_change_time()?, FileChanged);
+                report_change_unless(!source.has_new_change_time()?)?;
                 Ok(metadata)
             };
             let finding = match confirm_verification() {
                 Ok(metadata) => Finding::Unchanged {
                     has_other_link: metadata.nlink() > 1,
                 },
-                Err(error) if error.is::<FileChanged>() => Finding::Changed,
+                Err(UploadError::FileChanged) => Finding::Changed,
                 Err(error) => return Err(error),
             };
             let action = (retention.files.lock()).select_action(id, finding, Instant::now());
@@ -349,7 +362,7 @@ impl Retention {
 fn open_file(
     spool: &Directory,
     name: &SentName,
-) -> Result<Option<(SentEntry, Result<SourceFile>)>> {
+) -> Result<Option<(SentEntry, Result<SourceFile, UploadError>)>> {
     let result = SentEntry::open(spool, name)
         .and_then(|entry| Ok((entry.get_path().symlink_metadata()?, entry)));
     let (metadata, entry) = match result {
@@ -362,13 +375,13 @@ fn open_file(
     let source = match metadata.is_file() {
         true => entry.directory.open_source(&entry.name),
         // A producer has replaced the file just before its rename.
-        false => Err(FileChanged.into()),
+        false => Err(UploadError::FileChanged),
     };
     Ok(Some((entry, source)))
 }
 
-/// Returns the metadata of `path`, or [`FileChanged`] unless that is `source`, unchanged and without a writer.
-fn ensure_removable(source: &SourceFile, path: &Path) -> Result<Metadata> {
+/// Returns the metadata of `path`, or [`UploadError::FileChanged`] unless that is `source`, unchanged and without a writer.
+fn ensure_removable(source: &SourceFile, path: &Path) -> Result<Metadata, UploadError> {
     source.ensure_finished()?;
     let metadata = path.symlink_metadata()?;
     source.ensure_same_file(&metadata)?;
@@ -382,8 +395,4 @@ fn compute_age(metadata: &Metadata) -> Option<Duration> {
         metadata.ctime_nsec() as u32,
     );
     (SystemTime::now().duration_since(UNIX_EPOCH).ok()?).checked_sub(time)
-}
-
-fn is_disk_full(error: &io::Error) -> bool {
-    [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&error.kind())
 }

@@ -30,7 +30,8 @@ use self::summary::{MarkState, Summary};
 use super::directory::{Directory, FileState, Listing};
 use super::power_cycle::PowerCycleId;
 use super::recovery::{list_removed_files, restore_removed_files};
-use crate::source::{FileChanged, SourceFile};
+use crate::error::{UploadError, report_change_unless};
+use crate::source::SourceFile;
 
 /// A larger batch shares one `syncfs`, which also waits for every other program's dirty pages.
 const MAX_FSYNC_BATCH_SIZE: usize = 8;
@@ -133,11 +134,11 @@ impl SyncLog {
     }
 
     /// Returns `Complete` or `PossiblyTruncated`, and syncs `source` first if it has no record.
-    /// Fails with [`FileChanged`] if its producer has not finished. [`verify_checksum`] must precede it.
-    pub fn determine_integrity(&mut self, source: &SourceFile) -> Result<Integrity> {
+    /// Fails with [`UploadError::FileChanged`] if its producer has not finished. [`verify_checksum`] must precede it.
+    pub fn determine_integrity(&mut self, source: &SourceFile) -> Result<Integrity, UploadError> {
         let name = &source.name;
         source.ensure_finished().inspect_err(|error| {
-            if error.is::<FileChanged>() {
+            if let UploadError::FileChanged = error {
                 self.withdraw_records([name.clone()]);
             }
         })?;
@@ -147,7 +148,7 @@ impl SyncLog {
         if self.is_complete(&file.name, state) {
             return Ok(Integrity::Complete);
         }
-        ensure!(self.marks.matches(&file), FileChanged);
+        report_change_unless(self.marks.matches(&file))?;
         Ok(Integrity::PossiblyTruncated)
     }
 

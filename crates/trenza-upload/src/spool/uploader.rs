@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures_util::StreamExt;
 use rustix::fs::inotify::WatchFlags;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -24,10 +24,11 @@ use super::sync_log::{Integrity, SyncLog, process_pending_checksums, verify_chec
 use super::watcher::Watcher;
 use super::{SCAN_INTERVAL, Settings};
 use crate::PART_LENGTH;
+use crate::error::{UploadError, report_change_unless};
 use crate::name::append_name_suffix;
 use crate::sender::{AgentAddress, Receipt, Sender, UploadEvent};
 use crate::slots::UploadSlots;
-use crate::source::{FileChanged, SourceFile};
+use crate::source::SourceFile;
 
 /// The interval is also at least this much for each ready file, so a backlog's scans are cheap.
 const SCAN_INTERVAL_PER_FILE: Duration = Duration::from_micros(200);
@@ -40,11 +41,6 @@ const MAX_STORE_FAILURE_COUNT: u32 = 13;
 const CONTENDED_STORE_FAILURE_COUNT: u32 = 3;
 /// Ends the stored name of a file that a power loss may have truncated.
 const TRUNCATION_SUFFIX: &str = ".possibly-truncated";
-
-/// The file is tried again as soon as a slot is free, since the store's failure may have ended.
-#[derive(Debug, thiserror::Error)]
-#[error("the store has failed or has no space for the file, and other files wait")]
-struct SlotReleased;
 
 struct OpenedFile {
     source: SourceFile,
@@ -220,23 +216,23 @@ impl Uploader {
 
     async fn process_file(self: &Arc<Self>, name: &OsStr) {
         match self.upload_and_retain(name).await {
-            Err(error) if !error.is::<FileChanged>() => {
+            Err(UploadError::FileChanged) => self.entries.set_state(name, EntryState::Waiting),
+            Err(error) => {
                 warn!(file = ?name, error = format!("{error:#}"), "file stays in the spool");
                 let mut retry_time = Instant::now();
-                if !error.is::<SlotReleased>() {
+                if !matches!(error, UploadError::SlotReleased) {
                     retry_time += RETRY_DELAY;
                 }
                 (self.entries).set_state(name, EntryState::Failed { retry_time });
             }
-            Err(_) => self.entries.set_state(name, EntryState::Waiting),
             Ok(()) => self.entries.remove(name),
         }
     }
 
-    fn open_finished_file(&self, name: &OsStr) -> Result<OpenedFile> {
+    fn open_finished_file(&self, name: &OsStr) -> Result<OpenedFile, UploadError> {
         let source = self.directory.open_source(name)?;
         let fingerprint = self.entries.get_fingerprint(name);
-        ensure!(fingerprint == Some(source.fingerprint), FileChanged);
+        report_change_unless(fingerprint == Some(source.fingerprint))?;
         verify_checksum(&self.sync_log, &source)?;
         let integrity = self.sync_log.lock().unwrap().determine_integrity(&source)?;
         Ok(OpenedFile {
@@ -246,7 +242,7 @@ impl Uploader {
         })
     }
 
-    async fn upload_file(&self, name: &OsStr, source: &SourceFile) -> Result<Receipt> {
+    async fn upload_file(&self, name: &OsStr, source: &SourceFile) -> Result<Receipt, UploadError> {
         let sender = Sender {
             agent: AgentAddress::Local(&self.settings.relay),
             max_store_failure_count: MAX_STORE_FAILURE_COUNT,
@@ -282,12 +278,12 @@ impl Uploader {
             result = sender.upload(source, on_event) => result,
             () = wait_for_contention, if source.fingerprint.size > PART_LENGTH => {
                 self.entries.set_store_failure_count(name, failure_count.load(Relaxed));
-                Err(SlotReleased.into())
+                Err(UploadError::SlotReleased)
             }
         }
     }
 
-    async fn upload_and_retain(self: &Arc<Self>, name: &OsStr) -> Result<()> {
+    async fn upload_and_retain(self: &Arc<Self>, name: &OsStr) -> Result<(), UploadError> {
         let (uploader, owned_name) = (Arc::clone(self), name.to_owned());
         let open_file = move || uploader.open_finished_file(&owned_name);
         let OpenedFile {

@@ -24,7 +24,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow};
 use object_store::PutPayload;
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 use tempfile::NamedTempFile;
@@ -41,9 +41,9 @@ use self::root_directory::RootDirectory;
 use self::share::Shares;
 use self::space::SpaceManager;
 use super::{
-    HashMismatch, KeyContent, StoreClaims, Upload, WORK_PREFIX, create_small_file_slots,
-    format_part_name,
+    KeyContent, StoreClaims, Upload, WORK_PREFIX, create_small_file_slots, format_part_name,
 };
+use crate::error::SaveError;
 use crate::transfer::Transfer;
 
 /// Every release creates it in its store.
@@ -120,7 +120,11 @@ impl DirectoryStore {
     }
 
     /// Saves verified `content`, and returns the file's name in the store.
-    pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
+    pub async fn save_small_file(
+        &self,
+        upload: &Upload,
+        content: &PutPayload,
+    ) -> Result<String, SaveError> {
         self.claims.wait_for_first_query().await;
         let save = || async {
             let _slot = self.small_file_slots.acquire().await?;
@@ -140,7 +144,11 @@ impl DirectoryStore {
     }
 
     /// Resumes or starts the upload, and returns the file's name in the store.
-    pub async fn save_large_file(&self, upload: &Upload, transfer: Transfer) -> Result<String> {
+    pub async fn save_large_file(
+        &self,
+        upload: &Upload,
+        transfer: Transfer,
+    ) -> Result<String, SaveError> {
         self.claims.wait_for_first_query().await;
         let result = match self.find_saved_name(upload).await? {
             Some(name) => Ok(name),
@@ -159,7 +167,7 @@ impl DirectoryStore {
                 }
             }
         };
-        if (result.as_ref().err()).is_none_or(anyhow::Error::is::<HashMismatch>)
+        if matches!(result, Ok(_) | Err(SaveError::Damaged(_)))
             && let Err(error) = self.delete_work_directory(upload)
         {
             warn!(%error, "cannot delete an unfinished upload");
@@ -172,7 +180,7 @@ impl DirectoryStore {
         upload: &Upload,
         mut file: PartialFile<'_>,
         mut transfer: Transfer,
-    ) -> Result<String> {
+    ) -> Result<String, SaveError> {
         self.import_parts(upload, &mut file)?;
         transfer.report_progress(file.offset());
         while file.offset() < upload.manifest.size {
@@ -199,7 +207,7 @@ impl DirectoryStore {
     }
 
     /// Appends the parts that a gateway of version 1 has stored as one file each.
-    fn import_parts(&self, upload: &Upload, file: &mut PartialFile<'_>) -> Result<()> {
+    fn import_parts(&self, upload: &Upload, file: &mut PartialFile<'_>) -> Result<(), SaveError> {
         let root = self.root.open()?;
         let directory = root.join(upload.build_work_prefix());
         for part in upload.list_parts(file.offset()) {
@@ -217,7 +225,7 @@ impl DirectoryStore {
     }
 
     /// Returns the file's name in the store if an earlier attempt has saved it.
-    async fn find_saved_name(&self, upload: &Upload) -> Result<Option<String>> {
+    async fn find_saved_name(&self, upload: &Upload) -> Result<Option<String>, SaveError> {
         let root = self.root.open()?;
         if !root.join(&upload.vehicle).try_exists()? {
             return Ok(None);
@@ -240,7 +248,7 @@ impl DirectoryStore {
         upload: &Upload,
         source_path: &Path,
         on_read: &impl Fn(),
-    ) -> Result<String> {
+    ) -> Result<String, SaveError> {
         // A consumer would otherwise get the file once for each attempt without a receipt.
         self.root.ensure_pinned(root)?;
         let directory = &self.publisher.open_directory(root, upload).await?;
@@ -256,12 +264,11 @@ impl DirectoryStore {
     }
 
     /// Needed before every receipt: the store may be gone by now, or be a copy without the file.
-    fn verify_root(&self, root: &RootDirectory) -> Result<()> {
+    fn verify_root(&self, root: &RootDirectory) -> Result<(), SaveError> {
         let current_root = self.root.open()?;
-        ensure!(
-            current_root.is_same_instance(root),
-            "upload_store was replaced during the upload"
-        );
+        if !current_root.is_same_instance(root) {
+            return Err(anyhow!("upload_store was replaced during the upload").into());
+        }
         self.root.request_generation();
         Ok(self.root.ensure_pinned(&current_root)?)
     }

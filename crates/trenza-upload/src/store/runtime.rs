@@ -2,11 +2,11 @@
 
 use std::io;
 
-use rustix::process::{getpriority_process, setpriority_process};
+use rustix::process::getpriority_process;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinHandle;
-
-use super::isolation;
+use trenza_linux::isolation;
+use trenza_linux::thread::lower_thread_priority;
 
 /// A directory store blocks these threads, so this is also its number of concurrent syncs.
 pub const THREAD_COUNT: usize = 16;
@@ -57,12 +57,4 @@ impl Drop for StoreRuntime {
             runtime.shutdown_background();
         }
     }
-}
-
-/// On Linux both settings apply to the calling thread only. A `SCHED_BATCH` thread does not
-/// preempt another when it wakes (sched(7)). A failure costs latency only.
-fn lower_thread_priority(nice_value: i32) {
-    // SAFETY: `sched_param` consists of integers, and `SCHED_BATCH` requires priority 0.
-    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
-    let _ = setpriority_process(None, nice_value);
 }

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use md5::Md5;
@@ -24,7 +24,8 @@ use tokio::sync::{Mutex, Semaphore, SemaphorePermit, mpsc, watch};
 use tracing::warn;
 
 use self::connector::{ConditionalConnector, EncryptedWrite, LinkConnector};
-use super::{HashMismatch, KeyContent, Upload, create_small_file_slots, format_part_name};
+use super::{KeyContent, Upload, create_small_file_slots, format_part_name};
+use crate::error::SaveError;
 use crate::transfer::Transfer;
 use crate::{MAX_FILE_SIZE, PART_LENGTH};
 
@@ -124,7 +125,11 @@ impl S3Store {
     }
 
     /// Saves verified `content`, and returns the file's name in the store.
-    pub async fn save_small_file(&self, upload: &Upload, content: &PutPayload) -> Result<String> {
+    pub async fn save_small_file(
+        &self,
+        upload: &Upload,
+        content: &PutPayload,
+    ) -> Result<String, SaveError> {
         let create = |key| async move {
             let _slot = self.small_file_slots.acquire().await?;
             let path = Path::parse(key)?;
@@ -148,14 +153,20 @@ impl S3Store {
                 {
                     Ok(KeyContent::Same)
                 }
-                (true, _) => bail!("S3 has accepted {path}, but does not return its content"),
+                (true, _) => {
+                    Err(anyhow!("S3 has accepted {path}, but does not return its content").into())
+                }
             }
         };
         upload.publish(create).await
     }
 
     /// Resumes or starts the upload, and returns the file's name in the store.
-    pub async fn save_large_file(&self, upload: &Upload, mut transfer: Transfer) -> Result<String> {
+    pub async fn save_large_file(
+        &self,
+        upload: &Upload,
+        mut transfer: Transfer,
+    ) -> Result<String, SaveError> {
         let prefix = Path::parse(upload.build_work_prefix())?;
         let (saved_name, offset) = tokio::try_join!(
             self.find_saved_name(upload),
@@ -172,7 +183,7 @@ impl S3Store {
             }
         };
         // A part that stays behind only takes space until it expires.
-        if (result.as_ref().err()).is_none_or(anyhow::Error::is::<HashMismatch>)
+        if matches!(result, Ok(_) | Err(SaveError::Damaged(_)))
             && let Err(error) = self.delete_prefix(&prefix).await
         {
             warn!(%error, "cannot delete the parts of an upload");
@@ -215,7 +226,7 @@ impl S3Store {
         prefix: &Path,
         offset: u64,
         transfer: &mut Transfer,
-    ) -> Result<()> {
+    ) -> Result<(), SaveError> {
         let report_progress = transfer.create_progress_reporter();
         report_progress(offset);
         let own_slot = Semaphore::new(1);
@@ -240,7 +251,7 @@ impl S3Store {
                 };
                 let _ = write_sender.send(write.boxed()).await;
             }
-            anyhow::Ok(())
+            Ok::<_, SaveError>(())
         };
         let run_writes = async {
             let mut writes = stream::poll_fn(|context| write_receiver.poll_recv(context))
@@ -249,20 +260,25 @@ impl S3Store {
             while let Some(saved_bytes) = writes.try_next().await? {
                 report_progress(saved_bytes);
             }
-            anyhow::Ok(())
+            Ok::<_, SaveError>(())
         };
         // The parts that have arrived are stored even if the transfer is interrupted.
         tokio::try_join!(read_parts.map(Ok), run_writes)?.0
     }
 
     /// Verifies the parts under `prefix` and copies them to `key`, unless an object is there.
-    async fn join_parts(&self, upload: &Upload, prefix: &Path, key: String) -> Result<KeyContent> {
+    async fn join_parts(
+        &self,
+        upload: &Upload,
+        prefix: &Path,
+        key: String,
+    ) -> Result<KeyContent, SaveError> {
         let path = Path::parse(key)?;
         // The conditional request alone would find a taken name only after the copy. It has to decide
         // after a 403, which S3 also gives for an absent key unless the policy allows every listing.
         match self.objects.head(&path).await {
             Err(Error::NotFound { .. } | Error::PermissionDenied { .. }) => {}
-            result => return self.compare_content(&path, result?.size, upload).await,
+            result => return Ok(self.compare_content(&path, result?.size, upload).await?),
         }
         let (assembly, is_reused) = match self.take_abandoned_assembly(prefix, &path) {
             Some(assembly) => (assembly, true),
@@ -279,17 +295,17 @@ impl S3Store {
         }
         // The client checks the sender before each completion request, and a failed check stays so.
         if result.is_err()
-            && let Err(error) = upload.sender_check.confirm_sender().await
+            && let Err(error) = upload.confirm_sender().await
         {
             self.keep_abandoned_assembly(assembly).await;
             return Err(error);
         }
         self.abort_assembly(&path, &assembly.id).await;
         match result {
-            Ok(_) => self.compare_object(&path, upload).await,
+            Ok(_) => Ok(self.compare_object(&path, upload).await?),
             // A reused assembly may have expired, so the caller tries again.
             Err(_) if is_reused => Ok(KeyContent::Absent),
-            Err(error) => Err(error),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -298,7 +314,7 @@ impl S3Store {
         upload: &Upload,
         prefix: &Path,
         path: &Path,
-    ) -> Result<Assembly> {
+    ) -> Result<Assembly, SaveError> {
         let id = self.objects.create_multipart(path).await?;
         let segment_ids = self.copy_segments(upload, prefix, path, &id).await;
         if segment_ids.is_err() {
@@ -343,7 +359,7 @@ impl S3Store {
         prefix: &Path,
         path: &Path,
         id: &MultipartId,
-    ) -> Result<Vec<PartId>> {
+    ) -> Result<Vec<PartId>, SaveError> {
         // The number of segments that have been hashed, and their hash.
         let hash_state = &watch::Sender::new((0, Sha256::new()));
         let copy_segment = |index: usize, slot| async move {

@@ -10,7 +10,6 @@ use tokio::task::JoinHandle;
 
 use super::directory::cleanup;
 use super::*;
-use crate::Cause;
 use crate::name::validate_file;
 use crate::transfer::Progress;
 
@@ -61,7 +60,7 @@ fn build_manifest(name: &str, content: &[u8]) -> Manifest {
     }
 }
 
-async fn save_whole(store: &Store, name: &str, content: &[u8]) -> Result<String> {
+async fn save_whole(store: &Store, name: &str, content: &[u8]) -> Result<String, SaveError> {
     let manifest = build_manifest(name, content);
     validate_file(name, manifest.size)?;
     Attempt::start(store, &manifest).await.finish(content).await
@@ -78,7 +77,7 @@ struct Attempt {
     start_offset: usize,
     writer: DuplexStream,
     progress: Progress,
-    task: JoinHandle<Result<String>>,
+    task: JoinHandle<Result<String, SaveError>>,
 }
 
 impl Attempt {
@@ -112,14 +111,14 @@ impl Attempt {
         attempt
     }
 
-    async fn finish(mut self, remaining_content: &[u8]) -> Result<String> {
+    async fn finish(mut self, remaining_content: &[u8]) -> Result<String, SaveError> {
         let _ = self.writer.write_all(remaining_content).await;
         drop(self.writer);
         self.task.await.unwrap()
     }
 }
 
-async fn resume_after_first_part(store: &Store, content: &[u8]) -> Result<String> {
+async fn resume_after_first_part(store: &Store, content: &[u8]) -> Result<String, SaveError> {
     let attempt = Attempt::start(store, &build_manifest("scan.dcm", content)).await;
     assert_eq!(attempt.start_offset, MIB);
     attempt.finish(&content[MIB..]).await
@@ -200,7 +199,8 @@ async fn names_that_are_not_one_segment_are_refused() {
     ];
     for name in names {
         let error = save_whole(&store, name, b"content").await.unwrap_err();
-        assert!(error.to_string().contains("file name"), "{name:?}: {error}");
+        let error = error.into_reply().1;
+        assert!(error.contains("file name"), "{name:?}: {error}");
     }
     assert_eq!(list_files(&directory), [""; 0]);
 }
@@ -226,7 +226,7 @@ async fn content_that_does_not_match_its_hash_is_discarded() {
     for size in [8, 2 * MIB] {
         let attempt = Attempt::start(&store, &build_manifest("scan.dcm", &vec![1; size])).await;
         let error = attempt.finish(&vec![2; size]).await.unwrap_err();
-        assert!(error.is::<HashMismatch>());
+        assert!(matches!(error, SaveError::Damaged(_)));
     }
     assert_eq!(list_files(&directory), [""; 0]);
 }
@@ -282,7 +282,7 @@ async fn an_attempt_that_was_taken_over_writes_nothing() {
     let old_attempt = Attempt::store_first_part(&store, &content).await;
     let new_attempt = Attempt::start(&store, &build_manifest("scan.dcm", &content)).await;
     let error = old_attempt.finish(&vec![0; 2 * MIB]).await.unwrap_err();
-    assert!(matches!(error.downcast_ref(), Some(Cause::Interrupted)));
+    assert!(matches!(error, SaveError::Interrupted(_)));
     assert!(fs::read(find_only_file(&directory)).unwrap() == content[..MIB]);
     new_attempt.finish(&content[MIB..]).await.unwrap();
     assert!(fs::read(find_only_file(&directory)).unwrap() == content);
@@ -315,7 +315,7 @@ async fn damage_to_stored_bytes_is_detected_within_an_attempt_and_after_a_resump
             true => resume_after_first_part(&store, &content).await,
             false => attempt.finish(&content[MIB..]).await,
         };
-        assert!(result.unwrap_err().is::<HashMismatch>());
+        assert!(matches!(result, Err(SaveError::Damaged(_))));
         assert_eq!(list_files(&directory), [""; 0]);
     }
 }
@@ -345,7 +345,7 @@ async fn damage_that_changes_no_metadata_is_detected() {
         libc::munmap(mapping, 1);
     }
     let result = attempt.finish(&content[MIB..]).await;
-    assert!(result.unwrap_err().is::<HashMismatch>());
+    assert!(matches!(result, Err(SaveError::Damaged(_))));
     assert_eq!(list_files(&directory), [""; 0]);
 }
 

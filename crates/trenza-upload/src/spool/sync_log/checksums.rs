@@ -5,11 +5,11 @@
 
 use std::sync::Mutex;
 
-use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::records::{FileRecord, Integrity};
 use super::{FileState, SyncLog};
+use crate::error::UploadError;
 use crate::source::SourceFile;
 
 /// A larger file is logged first, and gets its checksum from [`process_pending_checksums`].
@@ -24,7 +24,7 @@ pub struct Checksum {
 }
 
 impl Checksum {
-    pub fn compute(source: &SourceFile) -> Result<Self> {
+    pub fn compute(source: &SourceFile) -> Result<Self, UploadError> {
         let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
         while offset < source.fingerprint.size {
             let chunk = source.read_chunk_blocking(offset)?;
@@ -51,7 +51,7 @@ pub fn process_pending_checksums(log: &Mutex<SyncLog>) {
 }
 
 /// Marks `source` if it differs from a checksum of an earlier power cycle.
-pub fn verify_checksum(log: &Mutex<SyncLog>, source: &SourceFile) -> Result<()> {
+pub fn verify_checksum(log: &Mutex<SyncLog>, source: &SourceFile) -> Result<(), UploadError> {
     let checksum = log.lock().unwrap().get_checksum(&source.name);
     match checksum {
         Some(checksum) if !checksum.is_verified => update_checksum(log, source),
@@ -59,7 +59,7 @@ pub fn verify_checksum(log: &Mutex<SyncLog>, source: &SourceFile) -> Result<()> 
     }
 }
 
-fn update_checksum(log: &Mutex<SyncLog>, source: &SourceFile) -> Result<()> {
+fn update_checksum(log: &Mutex<SyncLog>, source: &SourceFile) -> Result<(), UploadError> {
     source.ensure_finished()?;
     let checksum = Checksum::compute(source)?;
     let state = FileState::from(&source.read_metadata()?);

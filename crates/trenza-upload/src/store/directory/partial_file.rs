@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::anyhow;
 use bytes::Bytes;
 use rustix::fs::{AtFlags, CWD, utimensat};
 use tokio::task::block_in_place;
@@ -24,8 +24,9 @@ use super::direct_io::{read_blocks, write_blocks_at};
 use super::root::StoreRoot;
 use super::space::{SpaceManager, get_allocated_bytes};
 use super::{CURRENT_TIMESTAMPS, STAGED_NAME_PREFIX, ignore_not_found};
-use crate::store::{HashMismatch, Upload};
-use crate::{Cause, PART_LENGTH};
+use crate::PART_LENGTH;
+use crate::error::SaveError;
+use crate::store::Upload;
 
 /// A fast upload syncs this often instead of after each part.
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
@@ -52,7 +53,7 @@ impl<'a> PartialFile<'a> {
         root: &StoreRoot,
         space: &SpaceManager,
         upload: &'a Upload,
-    ) -> Result<Self> {
+    ) -> Result<Self, SaveError> {
         let (prefix, size) = (upload.build_work_prefix(), upload.manifest.size);
         let root_directory = root.open()?;
         let directory = root_directory.join(&prefix);
@@ -74,7 +75,8 @@ impl<'a> PartialFile<'a> {
             None => {
                 space
                     .create_reserved_file(&directory, size)?
-                    .persist(&path)?;
+                    .persist(&path)
+                    .map_err(io::Error::from)?;
             }
         }
         Ok(Self {
@@ -97,7 +99,7 @@ impl<'a> PartialFile<'a> {
     }
 
     /// After an error the attempt must end, because the checkpoint is ahead of the file.
-    pub fn append(&mut self, blocks: &[Bytes]) -> Result<()> {
+    pub fn append(&mut self, blocks: &[Bytes]) -> Result<(), SaveError> {
         let offset = self.checkpoint.offset;
         // Hashing first hides the cache misses on `blocks`.
         blocks
@@ -129,7 +131,7 @@ impl<'a> PartialFile<'a> {
 
     /// Syncs the written bytes, which must end a part, and then records them in the name. A power loss can
     /// restore an earlier name, which is a valid checkpoint too. The last checkpoint verifies the hash.
-    pub fn save_checkpoint(&mut self) -> Result<()> {
+    pub fn save_checkpoint(&mut self) -> Result<(), SaveError> {
         if self.checkpoint.is_complete() {
             self.upload.verify_hash(self.checkpoint.hash.clone())?;
         }
@@ -146,7 +148,7 @@ impl<'a> PartialFile<'a> {
     }
 
     /// Reads the complete file back, because no metadata shows every change of its content.
-    pub fn verify_content(&self) -> Result<()> {
+    pub fn verify_content(&self) -> Result<(), SaveError> {
         let file = File::open(self.build_path()).map_err(classify_error)?;
         let mut crc = crc32fast::Hasher::new();
         read_blocks(&file, |block| {
@@ -155,10 +157,9 @@ impl<'a> PartialFile<'a> {
             Ok(())
         })
         .map_err(classify_read_error)?;
-        ensure!(
-            crc.finalize() == self.checkpoint.crc.clone().finalize(),
-            HashMismatch
-        );
+        if crc.finalize() != self.checkpoint.crc.clone().finalize() {
+            return Err(SaveError::Damaged(None));
+        }
         Ok(())
     }
 
@@ -286,18 +287,18 @@ pub fn is_damage(error: &io::Error) -> bool {
 }
 
 /// Unreadable bytes count as wrong ones, so that the upload is deleted and sent again.
-pub fn classify_read_error(error: io::Error) -> anyhow::Error {
+pub fn classify_read_error(error: io::Error) -> SaveError {
     match is_damage(&error) {
-        true => anyhow::Error::from(error).context(HashMismatch),
+        true => SaveError::Damaged(Some(error)),
         false => classify_error(error),
     }
 }
 
 /// The loss of the file to another attempt is no failure of the store, so the sender resumes.
-pub fn classify_error(error: io::Error) -> anyhow::Error {
+pub fn classify_error(error: io::Error) -> SaveError {
     match error.kind() {
         ErrorKind::NotFound | ErrorKind::WouldBlock | ErrorKind::StaleNetworkFileHandle => {
-            anyhow!("the unfinished upload was taken over or removed").context(Cause::Interrupted)
+            SaveError::Interrupted(anyhow!("the unfinished upload was taken over or removed"))
         }
         _ => error.into(),
     }

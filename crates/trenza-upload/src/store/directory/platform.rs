@@ -4,8 +4,7 @@ use std::fs::File;
 use std::io;
 
 use anyhow::{Context, Result, bail};
-
-use super::publication::check_write_errors;
+use trenza_linux::file::check_write_errors;
 
 /// Fails with the name of a call that the kernel or a sandbox does not offer. It does not access the
 /// store, which may block.

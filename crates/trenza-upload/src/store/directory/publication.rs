@@ -6,21 +6,22 @@
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sha2::{Digest, Sha256};
+use trenza_linux::file::check_write_errors;
 
 use super::direct_io::read_blocks;
 use super::partial_file::{classify_error, is_damage};
 use super::root_directory::RootDirectory;
 use super::{create_staged_file, ignore_not_found};
+use crate::error::SaveError;
 use crate::store::{KeyContent, Upload, WORK_PREFIX};
 
 /// Set on a file whose directory entry may be only in the page cache. The sticky bit has no other
@@ -64,7 +65,7 @@ impl Publisher {
         &self,
         root: &'a RootDirectory,
         upload: &'a Upload,
-    ) -> Result<VehicleDirectory<'a>> {
+    ) -> Result<VehicleDirectory<'a>, SaveError> {
         let (vehicle, open_time) = (&upload.vehicle, Instant::now());
         let state = Arc::clone((self.vehicles.lock().unwrap().entry(vehicle.clone())).or_default());
         let creation_guard = state.creation_lock.lock().await;
@@ -91,7 +92,7 @@ impl VehicleDirectory<'_> {
         source_path: &Path,
         path: &Path,
         on_read: &impl Fn(),
-    ) -> Result<KeyContent> {
+    ) -> Result<KeyContent, SaveError> {
         match fs::hard_link(source_path, path) {
             Ok(()) => self.sync_entry(path).await.map(|()| KeyContent::Same),
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
@@ -103,7 +104,11 @@ impl VehicleDirectory<'_> {
 
     /// Reports what `path` holds, and makes it durable if that is the upload. It may be the work of a
     /// concurrent attempt, of a process that was killed before it synced, or of a copy of the store.
-    pub async fn confirm_file(&self, path: &Path, on_read: &impl Fn()) -> Result<KeyContent> {
+    pub async fn confirm_file(
+        &self,
+        path: &Path,
+        on_read: &impl Fn(),
+    ) -> Result<KeyContent, SaveError> {
         let Some(metadata) = ignore_not_found(path.symlink_metadata())? else {
             return Ok(KeyContent::Absent);
         };
@@ -129,7 +134,7 @@ impl VehicleDirectory<'_> {
         Ok(content)
     }
 
-    fn compare_file(&self, file: &File, on_read: &impl Fn()) -> Result<KeyContent> {
+    fn compare_file(&self, file: &File, on_read: &impl Fn()) -> Result<KeyContent, SaveError> {
         let mut hash = Sha256::new();
         let result = read_blocks(file, |block| {
             hash.update(block);
@@ -144,7 +149,12 @@ impl VehicleDirectory<'_> {
 
     /// Exchanges `file`, which is at `path`, for a copy, so that the entry is written again. Removing
     /// it instead could lose a file for which another gateway has given a receipt.
-    fn rewrite_entry(&self, file: &File, path: &Path, on_read: &impl Fn()) -> Result<KeyContent> {
+    fn rewrite_entry(
+        &self,
+        file: &File,
+        path: &Path,
+        on_read: &impl Fn(),
+    ) -> Result<KeyContent, SaveError> {
         let directory = self.root.join(WORK_PREFIX).join(&self.upload.vehicle);
         fs::create_dir_all(&directory)?;
         let mut copy = create_staged_file(&directory)?;
@@ -153,10 +163,9 @@ impl VehicleDirectory<'_> {
             io::Write::write_all(copy.as_file_mut(), block)
         })?;
         copy.as_file().sync_all()?;
-        ensure!(
-            self.compare_file(copy.as_file(), on_read)? == KeyContent::Same,
-            "the copy of a file whose sync had failed is damaged"
-        );
+        if self.compare_file(copy.as_file(), on_read)? != KeyContent::Same {
+            return Err(anyhow!("the copy of a file whose sync had failed is damaged").into());
+        }
         let exchange = || renameat_with(CWD, copy.path(), CWD, path, RenameFlags::EXCHANGE);
         match exchange() {
             Ok(()) if copy.path().metadata()?.ino() == file.metadata()?.ino() => {
@@ -172,12 +181,12 @@ impl VehicleDirectory<'_> {
             Err(Errno::NOENT) => Ok(KeyContent::Absent),
             // The file system cannot exchange files, so the upload's other name gets a new entry.
             Err(Errno::INVAL | Errno::NOSYS) => Ok(KeyContent::Different),
-            Err(error) => Err(error.into()),
+            Err(error) => Err(io::Error::from(error).into()),
         }
     }
 
     /// Syncs the entry at `path`, and marks its file if that fails.
-    async fn sync_entry(&self, path: &Path) -> Result<()> {
+    async fn sync_entry(&self, path: &Path) -> Result<(), SaveError> {
         let request_time = Instant::now();
         let mut times = self.state.sync_times.lock().await;
         let mut sync = || {
@@ -208,14 +217,6 @@ impl VehicleDirectory<'_> {
 
 fn is_unsynced(metadata: &Metadata) -> bool {
     metadata.mode() & UNSYNCED_MODE != 0
-}
-
-/// Reports a write error since `file` was opened, even if another process's sync has reported it.
-pub fn check_write_errors(file: &File) -> io::Result<()> {
-    // SAFETY: the descriptor is open, and the call takes no pointer.
-    let result =
-        unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WAIT_BEFORE) };
-    Ok(nix::errno::Errno::result(result).map(drop)?)
 }
 
 /// Fails if `vehicle` leads to another vehicle's directory, because the file system ignores letter

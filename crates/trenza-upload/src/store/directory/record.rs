@@ -8,10 +8,11 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+use trenza_linux::state_file::replace_file_through;
 
 use super::ignore_not_found;
 use super::root_directory::{DirectoryId, RootDirectory};
-use super::space::is_out_of_space;
+use crate::error::is_disk_full;
 use crate::store::claim::{StoreClaim, StoreId};
 
 pub const RECORD_NAME: &str = "upload-store";
@@ -116,7 +117,7 @@ impl StoreRecord {
     pub fn write(&self, state_directory: &Path) -> Result<File> {
         let content = serde_json::to_string(self)? + "\n";
         match replace_record(state_directory, &content) {
-            Err(error) if is_out_of_space(&error) => {
+            Err(error) if is_disk_full(&error) => {
                 overwrite_record(state_directory, content.into()).or(Err(error))
             }
             result => result,
@@ -162,11 +163,9 @@ fn overwrite_record(state_directory: &Path, mut content: Vec<u8>) -> io::Result<
     file.sync_all().map(|()| file)
 }
 
-fn replace_record(state_directory: &Path, content: &str) -> Result<File> {
-    let mut file = tempfile::NamedTempFile::new_in(state_directory)?;
-    file.write_all(content.as_bytes())?;
-    file.as_file().sync_all()?;
-    let file = (file.persist(state_directory.join(RECORD_NAME))).map_err(io::Error::from)?;
-    fs_err::File::open(state_directory)?.sync_all()?;
-    Ok(file)
+/// `trenza store` writes the record too, beside a running gateway.
+fn replace_record(state_directory: &Path, content: &str) -> io::Result<File> {
+    let path = state_directory.join(RECORD_NAME);
+    let temporary_path = path.with_extension(format!("new-{:032x}", rand::random::<u128>()));
+    replace_file_through(&path, &temporary_path, content.as_bytes()).map(Into::into)
 }

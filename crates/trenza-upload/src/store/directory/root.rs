@@ -21,7 +21,7 @@ use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_fil
 use super::location::{ensure_mounted, open_first_store};
 use super::record::{StoreRecord, list_markers, normalize_path};
 use super::root_directory::{MountId, RootDirectory};
-use super::space::is_out_of_space;
+use crate::error::is_disk_full;
 use crate::mount_table::read_unique_mount_id;
 use crate::store::claim::{Conflict, StoreClaim, StoreClaims, StoreId};
 
@@ -209,12 +209,13 @@ impl StoreRoot {
             }
             false => open_first_store(&self.path, &self.state_directory)?,
         };
-        let store = match identify_store(&root, is_recorded_path.then_some(record)) {
-            Err(error) if is_out_of_space(&error) => {
+        let path_record = is_recorded_path.then_some(&*record);
+        let store = match create_missing_id(&root, path_record) {
+            Err(error) if is_disk_full(&error) => {
                 state.pinned_mount_id = None;
                 return Ok(root);
             }
-            result => result?,
+            result => identify_store(&root, path_record, result?)?,
         };
         self.check_claims(&root, &store, record)?;
         if (record.pin.as_ref()).is_none_or(|pin| pin.store.id != store.id) {
@@ -231,7 +232,7 @@ impl StoreRoot {
                 root.sync_ancestors()?;
             }
             let pin = match begin_generation(&root, store, record) {
-                Err(error) if is_out_of_space(&error) => return Ok(root),
+                Err(error) if is_disk_full(&error) => return Ok(root),
                 // The unit's writable bind mount has moved away with the former directory.
                 Err(error) if access(root.join(""), Access::WRITE_OK) == Err(Errno::ROFS) => {
                     bail!(
@@ -277,9 +278,9 @@ impl StoreRoot {
     }
 }
 
-/// Returns the ID of `root`, and creates it in a new store or in that of an earlier release.
-/// `record` is `None` at the first use of the path.
-fn identify_store(root: &RootDirectory, record: Option<&StoreRecord>) -> Result<StoreId> {
+/// Creates the ID of a new store or of that of an earlier release, and returns whether `root` may
+/// have any ID. `record` is `None` at the first use of the path.
+fn create_missing_id(root: &RootDirectory, record: Option<&StoreRecord>) -> io::Result<bool> {
     let needs_no_id = match record {
         Some(record) => record.pin.is_none() && record.matches_directory(root)?,
         None => true,
@@ -292,6 +293,15 @@ fn identify_store(root: &RootDirectory, record: Option<&StoreRecord>) -> Result<
         let store = StoreId::generate(0, list_markers(root)?);
         write_id_file(root, &store, WriteMode::Create)?;
     }
+    Ok(needs_no_id)
+}
+
+/// Returns the ID of `root`. `needs_no_id` is the result of [`create_missing_id`].
+fn identify_store(
+    root: &RootDirectory,
+    record: Option<&StoreRecord>,
+    needs_no_id: bool,
+) -> Result<StoreId> {
     let store = match read_id_file(root)? {
         IdFile::Valid(store) => store,
         IdFile::Absent => bail!(Refusal::NoIdFile.into_error()),
@@ -328,7 +338,7 @@ fn begin_generation(
     root: &RootDirectory,
     store: StoreId,
     record: &StoreRecord,
-) -> Result<StoreClaim> {
+) -> io::Result<StoreClaim> {
     let mut claim = record.build_claim(store);
     claim.generation = read_generation(root, &claim.marker)?.saturating_add(1);
     write_generation(root, &claim.marker, claim.generation)?;

@@ -11,13 +11,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
 use rustix::fs::{StatVfs, statvfs};
 use tokio::task::block_in_place;
 
 use super::cleanup::{measure_upload, measure_uploads};
 use super::root_directory::RootDirectory;
 use super::space::get_allocated_bytes;
+use crate::error::SaveError;
 use crate::store::{Upload, WORK_PREFIX};
 
 /// A refusal also applies for this long to larger files, so that their retries list no directory.
@@ -65,7 +65,11 @@ impl Drop for Admission {
 
 impl Shares {
     /// Fails like a full disk if `upload` exceeds its vehicle's share.
-    pub async fn admit_upload(&self, root: &RootDirectory, upload: &Upload) -> Result<Admission> {
+    pub async fn admit_upload(
+        &self,
+        root: &RootDirectory,
+        upload: &Upload,
+    ) -> Result<Admission, SaveError> {
         let (vehicle, size) = (&upload.vehicle, upload.manifest.size);
         let share = Arc::clone(self.0.lock().unwrap().entry(vehicle.clone()).or_default());
         let mut state = share.state.lock().await;

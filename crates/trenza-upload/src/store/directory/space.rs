@@ -2,7 +2,7 @@
 //! reserved, so that unfinished uploads cannot fill a small store and then wait for each other.
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Mutex;
@@ -17,7 +17,7 @@ use trenza_wire::backoff::Backoff;
 
 use super::root::StoreRoot;
 use super::{cleanup, create_staged_file};
-use crate::Cause;
+use crate::error::SaveError;
 use crate::store::{Upload, WORK_PREFIX};
 
 /// A reservation leaves this many bytes to small files and directories, but no more than its own size
@@ -90,25 +90,25 @@ impl SpaceManager {
 
     /// Repeats `operation` while the store is full of uploads that will complete, or of recently
     /// saved files that its consumer may remove.
-    pub async fn retry_while_full<T, F: Future<Output = Result<T>>>(
+    pub async fn retry_while_full<T, F: Future<Output = Result<T, SaveError>>>(
         &self,
         root: &StoreRoot,
         upload: &Upload,
         operation: impl Fn() -> F,
-    ) -> Result<T> {
+    ) -> Result<T, SaveError> {
         let (start_time, mut backoff) = (Instant::now(), Backoff::new(MAX_RETRY_DELAY));
         loop {
             let error = match operation().await {
-                Err(error) if is_out_of_space(&error) => error,
+                Err(SaveError::DiskFull(error)) => error,
                 result => return result,
             };
             if !self.reclaim_space(root, upload).await? {
-                return Err(error);
+                return Err(SaveError::DiskFull(error));
             }
             if start_time.elapsed() > ATTEMPT_TIMEOUT {
                 let size = upload.manifest.size;
                 let error = anyhow!("waiting for {size} bytes of space in upload_store: {error}");
-                return Err(error.context(Cause::NoSpace));
+                return Err(SaveError::NoSpace(error));
             }
             upload.heartbeat.record_progress();
             backoff.sleep().await;
@@ -116,10 +116,10 @@ impl SpaceManager {
     }
 
     /// Takes space for `upload` from idle uploads, and returns whether waiting for more may help.
-    async fn reclaim_space(&self, root: &StoreRoot, upload: &Upload) -> Result<bool> {
+    async fn reclaim_space(&self, root: &StoreRoot, upload: &Upload) -> Result<bool, SaveError> {
         let mut reclaim_time = self.reclaim_time.lock().await;
         let (root, size) = (root.open()?, upload.manifest.size);
-        let statistics = statvfs(root.join(""))?;
+        let statistics = statvfs(root.join("")).map_err(io::Error::from)?;
         if (1..size).contains(&statistics.f_blocks.saturating_mul(statistics.f_frsize)) {
             return Ok(false);
         }
@@ -182,12 +182,4 @@ fn compute_shortfall(statistics: &StatVfs, missing_bytes: u64) -> u64 {
 /// `st_blocks` counts units of 512 bytes (inode(7)).
 pub fn get_allocated_bytes(metadata: &Metadata) -> u64 {
     metadata.blocks() * 512
-}
-
-pub fn is_out_of_space(error: &anyhow::Error) -> bool {
-    let kind = error.downcast_ref().map(io::Error::kind);
-    matches!(
-        kind,
-        Some(ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
-    )
 }

@@ -1,10 +1,10 @@
-//! Gives the threads of a directory store a descriptor table of their own.
+//! Gives threads that can block in a file system a descriptor table of their own.
 //!
 //! A thread that blocks in a frozen file system outlives even SIGKILL. With the process's table, it
-//! would keep the gateway's sockets and the lock of its state directory, so that no new one starts.
+//! would keep the daemon's sockets and the lock of its state directory, so that no new one starts.
 //!
 //! These threads must therefore use no descriptor of other threads. That includes the one through
-//! which a [`Waker`] wakes its runtime: await each event from the store in [`forward_wakes`].
+//! which a [`Waker`] wakes its runtime: await each event from them in [`forward_wakes`].
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -17,16 +17,16 @@ use futures_util::task::AtomicWaker;
 use tracing::debug;
 
 thread_local! {
-    static IS_STORE_THREAD: Cell<bool> = const { Cell::new(false) };
+    static IS_ISOLATED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Leads to a thread with the process's table.
 static WAKER_SENDER: LazyLock<mpsc::Sender<Waker>> = LazyLock::new(|| {
     let (sender, receiver) = mpsc::channel::<Waker>();
     std::thread::Builder::new()
-        .name("upload-waker".into())
+        .name("isolation-waker".into())
         .spawn(move || receiver.into_iter().for_each(Waker::wake))
-        .expect("cannot start the thread upload-waker");
+        .expect("cannot start the thread isolation-waker");
     sender
 });
 
@@ -37,7 +37,7 @@ pub fn start_isolated<T: Send>(start_threads: impl FnOnce() -> T + Send) -> T {
     let isolate_and_start = || {
         block_signals();
         if let Err(error) = unshare_descriptors() {
-            debug!(%error, "the threads of upload_store share the process's descriptors");
+            debug!(%error, "isolated threads share the process's descriptors");
         }
         start_threads()
     };
@@ -45,7 +45,7 @@ pub fn start_isolated<T: Send>(start_threads: impl FnOnce() -> T + Send) -> T {
 }
 
 pub fn register_thread() {
-    IS_STORE_THREAD.set(true);
+    IS_ISOLATED.set(true);
 }
 
 /// tokio's signal handler writes to a descriptor, so it must run on a thread with the process's table.
@@ -84,7 +84,7 @@ struct ForwardingWaker(AtomicWaker);
 impl Wake for ForwardingWaker {
     fn wake(self: Arc<Self>) {
         match self.0.take() {
-            Some(waker) if IS_STORE_THREAD.get() => drop(WAKER_SENDER.send(waker)),
+            Some(waker) if IS_ISOLATED.get() => drop(WAKER_SENDER.send(waker)),
             Some(waker) => waker.wake(),
             None => {}
         }
@@ -100,7 +100,7 @@ impl Drop for Registration {
     }
 }
 
-/// Awaits `future`, which a thread of the store may wake.
+/// Awaits `future`, which an isolated thread may wake.
 pub async fn forward_wakes<F: Future>(future: F) -> F::Output {
     let (mut future, registration) = (pin!(future), Registration(Arc::default()));
     let waker = Waker::from(Arc::clone(&registration.0));
