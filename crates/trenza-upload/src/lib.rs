@@ -53,3 +53,11 @@ pub const AGENT_BUFFER_BUDGET: usize = VEHICLE_BUFFER_BUDGET / 2;
 pub fn compute_buffer_cost(size: u64) -> u32 {
     size.clamp(MIN_BUFFER_COST, PART_LENGTH) as u32
 }
+
+/// The parsers of stored formats, for the fuzz targets.
+#[doc(hidden)]
+pub mod parsers {
+    pub use crate::name::{insert_name_tag, validate_file};
+    pub use crate::spool::{SentName, get_original_name};
+    pub use crate::store::parse_id_file;
+}

@@ -25,8 +25,8 @@ use trenza_linux::isolation::forward_wakes;
 use trenza_wire::backoff::Backoff;
 
 pub use self::claim::{StoreClaim, StoreClaims, StoreId};
-pub use self::directory::Adoption;
 use self::directory::DirectoryStore;
+pub use self::directory::{Adoption, parse_id_file};
 use self::heartbeat::Heartbeat;
 pub use self::location::StoreLocation;
 use self::runtime::{StoreRuntime, THREAD_COUNT};

@@ -27,7 +27,7 @@ use trenza_wire::status::SpoolStatus;
 
 use self::schedule::{Action, FileId, Finding, Outcome, Schedule, Space};
 use self::sent_directory::{SENT_DIRECTORY, SentEntry, list_sent_files};
-use self::sent_name::SentName;
+pub use self::sent_name::SentName;
 use super::SCAN_INTERVAL;
 use super::directory::Directory;
 use super::power_cycle::CycleTag;

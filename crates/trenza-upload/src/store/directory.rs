@@ -33,6 +33,7 @@ use tracing::warn;
 
 pub use self::adoption::Adoption;
 use self::direct_io::write_blocks_at;
+pub use self::id_file::parse_id_file;
 use self::partial_file::{PartialFile, classify_error, classify_read_error};
 pub use self::platform::ensure_system_calls;
 use self::publication::Publisher;

@@ -44,9 +44,9 @@ impl InodeId {
 }
 
 #[derive(Deserialize, Serialize)]
-struct Content {
+pub struct Content {
     version: u32,
-    store: StoreId,
+    pub store: StoreId,
     file: InodeId,
     /// A copy that consists of hard links has the same `file`.
     directory: InodeId,
@@ -60,20 +60,25 @@ pub enum IdFile {
     Valid(StoreId),
 }
 
+pub fn parse_id_file(bytes: &[u8]) -> Option<Content> {
+    let content = serde_json::from_slice::<Content>(bytes).ok()?;
+    (content.version == VERSION).then_some(content)
+}
+
 pub fn read_id_file(root: &RootDirectory) -> io::Result<IdFile> {
     let Some(file) = ignore_not_found(File::open(root.join(ID_FILE_PATH)))? else {
         return Ok(IdFile::Absent);
     };
     let (file_id, mut bytes) = (InodeId::new(&file.metadata()?), Vec::new());
     file.take(MAX_LENGTH).read_to_end(&mut bytes)?;
-    Ok(match serde_json::from_slice::<Content>(&bytes) {
-        Ok(content) if content.version == VERSION => {
+    Ok(match parse_id_file(&bytes) {
+        Some(content) => {
             match content.file.matches(&file_id) && content.directory.matches(&root.id.inode_id) {
                 true => IdFile::Valid(content.store),
                 false => IdFile::Copied(content.store),
             }
         }
-        _ => IdFile::Invalid,
+        None => IdFile::Invalid,
     })
 }
 
