@@ -1,0 +1,200 @@
+//! A vehicle and a hub whose streams deliver at once, whenever the test lets them.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use trenza_proto::resumable::Expiry;
+use trenza_proto::{Class, Instant};
+use trenza_tunnel::{DatagramStream, Hub, HubId, HubStream, StreamKey, StreamOpener, Vehicle};
+
+use crate::packets::{
+    Device, build_claim, build_hub_options, build_vehicle_options, prepend_virtio_header,
+};
+
+#[derive(Default)]
+struct Buffer {
+    datagrams: VecDeque<Vec<u8>>,
+    written_offset: u64,
+    confirmed_offset: u64,
+}
+
+#[derive(Default)]
+pub struct Sender(Rc<RefCell<Buffer>>);
+
+impl DatagramStream for Sender {
+    fn send(&mut self, _: Instant, datagram: &[u8]) -> Option<u64> {
+        let mut buffer = self.0.borrow_mut();
+        buffer.written_offset += datagram.len() as u64;
+        buffer.datagrams.push_back(datagram.to_vec());
+        Some(buffer.written_offset)
+    }
+
+    fn confirmed_offset(&self) -> u64 {
+        self.0.borrow().confirmed_offset
+    }
+
+    fn take_expired_count(&mut self) -> u64 {
+        0
+    }
+}
+
+#[derive(Default)]
+pub struct Opener(Vec<(StreamKey, Class, Expiry, Weak<RefCell<Buffer>>)>);
+
+impl StreamOpener for Opener {
+    type Stream = Sender;
+
+    fn open_stream(
+        &mut self,
+        _: Instant,
+        key: StreamKey,
+        class: Class,
+        expiry: Expiry,
+    ) -> Option<Sender> {
+        let sender = Sender::default();
+        self.0.push((key, class, expiry, Rc::downgrade(&sender.0)));
+        Some(sender)
+    }
+}
+
+struct OpenStream {
+    key: StreamKey,
+    class: Class,
+    hub_stream: HubStream<Sender>,
+    /// The uplink and the downlink.
+    buffers: [Weak<RefCell<Buffer>>; 2],
+}
+
+pub struct Testbed {
+    pub now: Instant,
+    pub vehicle: Vehicle<Opener>,
+    pub hub: Hub<Sender>,
+    pub vehicle_device: Device,
+    pub hub_device: Device,
+    /// The stream and the class of each datagram that has been delivered.
+    pub deliveries: Vec<(u64, Class)>,
+    pub opened_count: usize,
+    streams: Vec<OpenStream>,
+}
+
+impl Testbed {
+    pub fn new() -> Self {
+        let mut testbed = Self::without_session();
+        testbed.vehicle.set_hubs(testbed.now, &[HubId(0)]);
+        testbed.advance(Duration::ZERO);
+        testbed.deliver();
+        testbed
+    }
+
+    pub fn without_session() -> Self {
+        let hub = Hub::new(build_hub_options());
+        hub.record_claim(build_claim());
+        Self {
+            now: Instant::ZERO + Duration::from_secs(1),
+            vehicle: Vehicle::new(build_vehicle_options(), Opener::default()),
+            hub,
+            vehicle_device: Device::default(),
+            hub_device: Device::default(),
+            deliveries: Vec::new(),
+            opened_count: 0,
+            streams: Vec::new(),
+        }
+    }
+
+    pub fn advance(&mut self, duration: Duration) {
+        self.now = self.now + duration;
+        self.vehicle
+            .handle_timeout(self.now, &mut self.vehicle_device);
+        self.hub.handle_timeout(self.now);
+    }
+
+    /// `input` starts with a virtio header.
+    pub fn read_from_vehicle_device(&mut self, input: &mut [u8]) {
+        (self.vehicle).handle_device_input(self.now, input, &mut self.vehicle_device);
+    }
+
+    pub fn read_from_hub_device(&mut self, input: &mut [u8]) {
+        (self.hub).handle_device_input(self.now, input, &mut self.hub_device);
+    }
+
+    /// Returns what the hub writes to its device.
+    pub fn send_uplink(&mut self, packet: &[u8]) -> Vec<Vec<u8>> {
+        self.read_from_vehicle_device(&mut prepend_virtio_header(packet));
+        self.deliver();
+        self.hub_device.take_packets()
+    }
+
+    /// Returns what the vehicle writes to its device.
+    pub fn send_downlink(&mut self, packet: &[u8]) -> Vec<Vec<u8>> {
+        self.read_from_hub_device(&mut prepend_virtio_header(packet));
+        self.deliver();
+        self.vehicle_device.take_packets()
+    }
+
+    /// Gives the hub, or else the vehicle, a `datagram` that its peer would not send.
+    pub fn inject_datagram(&mut self, is_uplink: bool, datagram: &mut [u8]) {
+        if !self.streams.is_empty() {
+            self.deliver_datagram(0, is_uplink, datagram);
+        }
+    }
+
+    /// Delivers and confirms everything that has been written.
+    pub fn deliver(&mut self) {
+        self.update_streams();
+        let mut has_delivered = false;
+        for (index, side) in (0..self.streams.len()).flat_map(|index| [(index, 0), (index, 1)]) {
+            while let Some(buffer) = self.streams[index].buffers[side].upgrade()
+                && let Some(mut datagram) = { buffer.borrow_mut().datagrams.pop_front() }
+            {
+                buffer.borrow_mut().confirmed_offset += datagram.len() as u64;
+                self.deliver_datagram(index, side == 0, &mut datagram);
+                has_delivered = true;
+            }
+        }
+        if has_delivered {
+            self.deliver();
+        }
+    }
+
+    fn deliver_datagram(&mut self, index: usize, is_uplink: bool, datagram: &mut [u8]) {
+        let (now, stream) = (self.now, &self.streams[index]);
+        self.deliveries.push((stream.key.number, stream.class));
+        match is_uplink {
+            true => {
+                self.hub
+                    .handle_datagram(now, &stream.hub_stream, datagram, &mut self.hub_device)
+            }
+            false => {
+                self.vehicle
+                    .handle_datagram(now, stream.key, datagram, &mut self.vehicle_device)
+            }
+        }
+    }
+
+    fn update_streams(&mut self) {
+        for (key, class, expiry, uplink) in std::mem::take(&mut self.vehicle.opener_mut().0) {
+            let sender = Sender::default();
+            self.opened_count += 1;
+            self.streams.push(OpenStream {
+                key,
+                class,
+                buffers: [uplink, Rc::downgrade(&sender.0)],
+                hub_stream: (self.hub).add_stream(
+                    self.now,
+                    &build_claim().name,
+                    class,
+                    expiry,
+                    sender,
+                ),
+            });
+        }
+        let is_reset =
+            |stream: &mut OpenStream| stream.buffers.iter().any(|each| each.strong_count() == 0);
+        for stream in self.streams.extract_if(.., is_reset) {
+            self.vehicle.handle_stream_end(self.now, stream.key);
+            self.hub.remove_stream(&stream.hub_stream);
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Which packets pass.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trenza_proto::Class;
+use trenza_tunnel::{Claim, HubId};
+
+use crate::direct::Testbed;
+use crate::packets::*;
+
+const ECHO_REQUEST: [u8; 2] = [8, 128];
+const ECHO_REPLY: [u8; 2] = [0, 129];
+const TIME_EXCEEDED: [u8; 2] = [11, 3];
+
+fn passes_uplink(testbed: &mut Testbed, packet: Vec<u8>) -> bool {
+    testbed.send_uplink(&packet) == [packet]
+}
+
+fn passes_downlink(testbed: &mut Testbed, packet: Vec<u8>) -> bool {
+    testbed.send_downlink(&packet) == [packet]
+}
+
+#[test]
+fn only_listed_flows_open_towards_the_vehicle() {
+    for hosts in list_hosts() {
+        let testbed = &mut Testbed::new();
+        for (port, is_listed) in [(LISTED_PORT, true), (23, false)] {
+            let ends = hosts.downlink(port, 40000);
+            assert_eq!(passes_downlink(testbed, ends.build_udp(b"x")), is_listed);
+            // A segment without SYN passes without state, and leaves none that a SYN could use.
+            assert!(passes_downlink(testbed, ends.build_segment(1, b"x")));
+            assert!(passes_uplink(testbed, ends.reverse().build_reset(1)));
+            assert_eq!(passes_downlink(testbed, ends.build_syn()), is_listed);
+        }
+        assert_eq!(testbed.vehicle.get_stats().dropped.filtered, 2);
+    }
+}
+
+#[test]
+fn answers_pass_until_their_flow_has_been_idle_for_five_minutes() {
+    for hosts in list_hosts() {
+        let (testbed, ends) = (&mut Testbed::new(), hosts.uplink(5000, 53));
+        assert!(!passes_downlink(
+            testbed,
+            ends.reverse().build_icmp(ECHO_REPLY, b"")
+        ));
+        assert!(passes_uplink(testbed, ends.build_icmp(ECHO_REQUEST, b"")));
+        assert!(passes_downlink(
+            testbed,
+            ends.reverse().build_icmp(ECHO_REPLY, b"")
+        ));
+        assert!(!passes_downlink(
+            testbed,
+            ends.reverse().build_icmp(ECHO_REQUEST, b"")
+        ));
+        assert!(passes_uplink(testbed, ends.build_udp(b"query")));
+        assert!(!passes_downlink(
+            testbed,
+            hosts.downlink(5000, 54).build_udp(b"")
+        ));
+        for (idle_s, is_expected) in [(299, true), (299, true), (301, false)] {
+            testbed.advance(Duration::from_secs(idle_s));
+            assert_eq!(
+                passes_downlink(testbed, ends.reverse().build_udp(b"")),
+                is_expected
+            );
+        }
+    }
+}
+
+#[test]
+fn icmp_errors_pass_from_any_router_but_only_about_the_receivers_own_packets() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    let router = parse_hosts("10.64.0.18", "192.0.2.7").downlink(0, 0);
+    let own = hosts.uplink(1, 2).build_udp(b"");
+    let foreign = parse_hosts("10.64.0.19", "10.20.0.10")
+        .uplink(1, 2)
+        .build_udp(b"");
+    assert!(passes_downlink(
+        testbed,
+        router.build_icmp(TIME_EXCEEDED, &own)
+    ));
+    assert!(!passes_downlink(
+        testbed,
+        router.build_icmp(TIME_EXCEEDED, &foreign)
+    ));
+    // The answer to any other packet from outside `routes` would bypass the tunnel.
+    assert!(!passes_downlink(testbed, router.build_segment(1, b"")));
+    assert_eq!(testbed.vehicle.get_stats().dropped.forbidden_source, 1);
+}
+
+#[test]
+fn the_hub_drops_foreign_sources_and_unlisted_destinations() {
+    let testbed = &mut Testbed::new();
+    for (local, remote) in [
+        ("10.64.0.32", "10.20.0.10"),
+        ("10.20.0.11", "10.20.0.10"),
+        ("fd00:64:0:1::18", "fd00:20::10"),
+        ("10.64.0.18", "172.16.0.1"),
+        ("10.64.0.18", "10.64.0.33"),
+        ("fd00:64::18", "fd00:64:0:1::18"),
+    ] {
+        let packet = parse_hosts(local, remote).uplink(1, 2).build_udp(b"");
+        assert!(
+            testbed.send_uplink(&packet).is_empty(),
+            "{local} to {remote}"
+        );
+    }
+    let dropped = testbed.hub.get_stats().dropped;
+    assert_eq!(
+        (dropped.forbidden_source, dropped.forbidden_destination),
+        (3, 3)
+    );
+}
+
+#[test]
+fn source_routes_and_truncated_packets_count_as_malformed() {
+    let (testbed, [ipv4, ipv6]) = (&mut Testbed::new(), list_hosts());
+    let mut loose = ipv4.uplink(1, 2).build_udp(b"");
+    loose.splice(20..20, [1, 131, 7, 4, 10, 64, 0, 33]);
+    (loose[0], loose[3]) = (0x47, loose.len() as u8);
+    let mut routed = ipv6.uplink(1, 2).build_udp(b"");
+    routed.splice(40..40, [17, 2, 0, 1].into_iter().chain([0; 20]));
+    (routed[5], routed[6]) = (routed.len() as u8 - 40, 43);
+    let syn = ipv4.uplink(1, 2).build_syn();
+    let mut packets = vec![loose, routed, syn[..30].to_vec(), Vec::new()];
+    packets.extend(fragment_packet(&syn, 1, 8).into_iter().take(2));
+    for packet in &packets {
+        assert!(testbed.send_uplink(packet).is_empty());
+        testbed.inject_datagram(true, &mut [&[0; 3], &packet[..]].concat());
+    }
+    assert!(testbed.hub_device.0.is_empty());
+    assert_eq!(testbed.vehicle.get_stats().dropped.malformed, 6);
+    assert_eq!(testbed.hub.get_stats().dropped.malformed, 6);
+}
+
+#[test]
+fn the_later_certificate_gets_an_address_even_while_its_vehicle_is_absent() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(LISTED_PORT, 2));
+    for (network, issue_time, is_later) in [
+        ("10.64.0.18/32", 999, false),
+        ("10.64.0.0/24", 1001, true),
+        ("10.64.0.16/28", 1001, true),
+        // This one is outside `vehicle_networks`.
+        ("10.0.0.0/8", 1001, false),
+    ] {
+        testbed.hub.record_claim(Claim {
+            name: Arc::from("ambulance-002"),
+            networks: parse_networks(&[network]),
+            issue_time,
+        });
+        assert_eq!(passes_uplink(testbed, ends.build_udp(b"")), !is_later);
+        assert_eq!(
+            passes_downlink(testbed, ends.reverse().build_udp(b"")),
+            !is_later
+        );
+        assert_eq!(
+            testbed.hub_device.take_packets().len(),
+            usize::from(is_later)
+        );
+        assert_eq!(
+            testbed.hub.list_absent_vehicles(),
+            [Arc::from("ambulance-002")]
+        );
+        assert!(testbed.hub.remove_claim("ambulance-002"));
+        assert!(passes_uplink(testbed, ends.build_udp(b"")));
+    }
+}
+
+#[test]
+fn a_renewal_changes_the_networks_and_a_late_attachment_does_not_restore_them() {
+    let testbed = &mut Testbed::new();
+    assert!(testbed.hub.record_claim(Claim {
+        networks: parse_networks(&["10.64.0.32/28"]),
+        issue_time: 2000,
+        ..build_claim()
+    }));
+    assert!(!testbed.hub.record_claim(build_claim()));
+    for (local, is_expected) in [("10.64.0.18", false), ("10.64.0.33", true)] {
+        let packet = parse_hosts(local, "10.20.0.10").uplink(1, 2).build_udp(b"");
+        assert_eq!(passes_uplink(testbed, packet), is_expected);
+    }
+}
+
+#[test]
+fn all_fragments_get_the_verdict_and_the_stream_of_the_first_in_any_order() {
+    for (hosts, size) in list_hosts().into_iter().zip([48, 1232]) {
+        let testbed = &mut Testbed::new();
+        let ends = hosts.uplink(5000, FEED_PORT);
+        let cases = [
+            (ends, true),
+            (ends.reverse(), true),
+            (hosts.downlink(5001, FEED_PORT), false),
+        ];
+        for (id, (ends, is_expected)) in (0..).zip(cases.into_iter().chain(cases)) {
+            let fragments = fragment_packet(&ends.build_udp(&[7; 8000]), id, size);
+            let mut order = fragments.clone();
+            order.rotate_left(if id < 3 { 0 } else { 3 });
+            testbed.deliveries.clear();
+            let mut received = Vec::from_iter(order.iter().flat_map(|fragment| {
+                match ends.0.ip() == hosts.local {
+                    true => testbed.send_uplink(fragment),
+                    false => testbed.send_downlink(fragment),
+                }
+            }));
+            received.sort();
+            order.sort();
+            assert_eq!(received, if is_expected { order } else { Vec::new() });
+            testbed.deliveries.dedup();
+            assert!(!is_expected || matches!(testbed.deliveries[..], [(_, Class::Realtime)]));
+        }
+    }
+}
+
+#[test]
+fn packets_wait_for_the_first_session_and_are_refused_without_one() {
+    for hosts in list_hosts() {
+        let (testbed, syn) = (
+            &mut Testbed::without_session(),
+            hosts.uplink(1, 2).build_syn(),
+        );
+        let is_refusal = |packets: Vec<Vec<u8>>| {
+            let ip_length = get_ip_length(&syn);
+            matches!(&packets[..], [error] if [3, 1].contains(&error[ip_length]) && error[ip_length + 8..] == syn)
+        };
+        testbed.send_uplink(&syn);
+        testbed.advance(Duration::from_secs(2));
+        assert!(testbed.vehicle_device.0.is_empty());
+        testbed.advance(Duration::from_secs(1));
+        assert!(is_refusal(testbed.vehicle_device.take_packets()));
+        testbed.send_uplink(&syn);
+        assert!(is_refusal(testbed.vehicle_device.take_packets()));
+
+        testbed.vehicle.set_hubs(testbed.now, &[HubId(0)]);
+        assert!(passes_uplink(testbed, syn.clone()));
+        testbed.vehicle.set_hubs(testbed.now, &[]);
+        testbed.send_uplink(&syn);
+        testbed.advance(Duration::from_secs(2));
+        testbed.vehicle.set_hubs(testbed.now, &[HubId(1)]);
+        testbed.advance(Duration::ZERO);
+        testbed.deliver();
+        assert!(testbed.hub_device.take_packets().contains(&syn));
+        assert!(testbed.vehicle_device.0.is_empty());
+    }
+}

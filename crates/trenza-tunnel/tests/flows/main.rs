@@ -1,0 +1,16 @@
+//! Both ends of the tunnel, without a device: joined directly, and over the simulated transport.
+
+mod direct;
+mod isolation;
+#[allow(dead_code)]
+#[path = "../../../trenza-proto/tests/protocol/network.rs"]
+mod network;
+mod offloads;
+mod outages;
+mod packets;
+mod pipes;
+mod properties;
+mod queues;
+mod simulated;
+mod steps;
+mod streams;

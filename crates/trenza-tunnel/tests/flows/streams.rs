@@ -1,0 +1,146 @@
+//! Which stream a flow gets.
+
+use std::time::Duration;
+
+use trenza_proto::Class;
+
+use crate::direct::Testbed;
+use crate::packets::*;
+
+/// Returns the stream and the class on which `packet` crosses.
+fn trace_packet(testbed: &mut Testbed, packet: &[u8], is_uplink: bool) -> (u64, Class) {
+    testbed.deliveries.clear();
+    let received = match is_uplink {
+        true => testbed.send_uplink(packet),
+        false => testbed.send_downlink(packet),
+    };
+    assert_eq!(received, [packet]);
+    testbed.deliveries[0]
+}
+
+#[test]
+fn a_flow_has_one_stream_and_class_in_both_directions() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[1]);
+    let mut numbers = Vec::new();
+    for (port, class) in [
+        (FEED_PORT, Class::Realtime),
+        (BULK_PORT, Class::Bulk),
+        (80, Class::Standard),
+        (81, Class::Standard),
+    ] {
+        let ends = hosts.uplink(5000, port);
+        let stream = trace_packet(testbed, &ends.build_syn(), true);
+        assert_eq!(
+            trace_packet(testbed, &ends.reverse().build_segment(1, b""), false),
+            stream
+        );
+        assert!(stream.1 == class && !numbers.contains(&stream.0));
+        numbers.push(stream.0);
+    }
+}
+
+#[test]
+fn a_flow_from_the_backend_gets_its_own_stream_without_an_answer() {
+    let testbed = &mut Testbed::new();
+    let packet = list_hosts()[0]
+        .downlink(LISTED_PORT, FEED_PORT)
+        .build_udp(b"audio");
+    assert_eq!(trace_packet(testbed, &packet, false).1, Class::Standard);
+    assert_eq!(trace_packet(testbed, &packet, false).1, Class::Realtime);
+}
+
+#[test]
+fn a_dscp_that_is_set_after_the_handshake_changes_the_class() {
+    for hosts in list_hosts() {
+        let (testbed, ends) = (&mut Testbed::new(), hosts.uplink(5000, 80));
+        assert_eq!(
+            trace_packet(testbed, &ends.build_syn(), true).1,
+            Class::Standard
+        );
+        let marked = set_traffic_class(ends.build_segment(1, b"x"), 46 << 2);
+        let stream = trace_packet(testbed, &marked, true);
+        assert_eq!(stream.1, Class::Realtime);
+        testbed.advance(Duration::from_secs(2));
+        assert_eq!(
+            trace_packet(testbed, &ends.reverse().build_segment(1, b""), false),
+            stream
+        );
+    }
+}
+
+#[test]
+fn short_flows_reuse_streams_and_idle_streams_close() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    for port in 1000..3000 {
+        let ends = hosts.uplink(port, 53);
+        trace_packet(testbed, &ends.build_udp(b"query"), true);
+        trace_packet(testbed, &ends.reverse().build_udp(b"answer"), false);
+        testbed.advance(Duration::from_millis(100));
+    }
+    assert!(testbed.opened_count <= 2 + 11, "{}", testbed.opened_count);
+    for _ in 0..40 {
+        testbed.advance(Duration::from_secs(1));
+        testbed.deliver();
+    }
+    assert_eq!(testbed.vehicle.get_stats().stream_count, 2);
+    assert_eq!(testbed.hub.get_stats().stream_count, 2);
+}
+
+#[test]
+fn a_scan_of_100000_ports_displaces_no_flow_of_its_own_class() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    let (tcp, udp) = (hosts.uplink(5000, 80), hosts.uplink(5000, 81));
+    let feeds = [
+        (
+            tcp.build_segment(1, b"sample"),
+            tcp.reverse().build_segment(1, b""),
+        ),
+        (
+            udp.build_udp(b"sample"),
+            udp.reverse().build_udp(b"command"),
+        ),
+    ];
+    let streams = feeds.each_ref().map(|(sample, answer)| {
+        (0..5).for_each(|_| _ = trace_packet(testbed, sample, true));
+        trace_packet(testbed, answer, false)
+    });
+    for index in 0..100_000u32 {
+        let ends = hosts.uplink(6000, 10_000 + (index / 2) as u16);
+        let probe = if index % 2 == 0 {
+            ends.build_syn()
+        } else {
+            ends.build_udp(b"")
+        };
+        testbed.read_from_vehicle_device(&mut prepend_virtio_header(&probe));
+        if index % 1000 == 999 {
+            testbed.deliver();
+            assert_eq!(testbed.hub_device.take_packets().len(), 1000);
+            testbed.advance(Duration::from_millis(100));
+            assert!(testbed.vehicle.get_stats().stream_count <= 2 * (256 + 8));
+        }
+    }
+    for ((sample, answer), stream) in feeds.iter().zip(streams) {
+        testbed.deliver();
+        assert_eq!(trace_packet(testbed, answer, false), stream);
+        assert_eq!(trace_packet(testbed, sample, true), stream);
+    }
+}
+
+#[test]
+fn flows_beyond_the_limit_share_streams_of_their_class_in_both_directions() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    let flows = Vec::from_iter((1000..1600).map(|port| hosts.uplink(port, BULK_PORT)));
+    let streams = Vec::from_iter(
+        flows
+            .iter()
+            .map(|ends| trace_packet(testbed, &ends.build_syn(), true)),
+    );
+    for (ends, stream) in flows.iter().zip(streams) {
+        assert_eq!(stream.1, Class::Bulk);
+        assert_eq!(
+            trace_packet(testbed, &ends.reverse().build_segment(1, b""), false),
+            stream
+        );
+    }
+    assert_eq!(testbed.opened_count, 2 + 256 + 8);
+}
