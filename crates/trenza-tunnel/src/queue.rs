@@ -56,6 +56,8 @@ struct HeldDatagram {
     end_offset: u64,
     write_time: Instant,
     length: u32,
+    /// The packets that it stands for.
+    packet_count: u16,
     /// The first sequence number of a TCP packet, and how many it uses.
     sequence: (u32, u32),
 }
@@ -145,11 +147,11 @@ impl<S: DatagramStream> Queue<S> {
     }
 
     pub fn send_binding(&mut self, now: Instant, path: &PathState, flow: &FlowKey) {
-        self.write_datagram(now, &self.get_info(path).encode_binding(flow), (0, 0));
+        self.write_datagram(now, &self.get_info(path).encode_binding(flow), 0, (0, 0));
     }
 
     pub fn send_probe(&mut self, now: Instant, path: &PathState) {
-        self.write_datagram(now, &self.get_info(path).encode_probe(), (0, 0));
+        self.write_datagram(now, &self.get_info(path).encode_probe(), 0, (0, 0));
     }
 
     /// Forgets what has been confirmed or has expired, and measures the delay.
@@ -157,9 +159,11 @@ impl<S: DatagramStream> Queue<S> {
         let Some(oldest_time) = self.get_oldest_write_time() else {
             return;
         };
-        let expired_count = self.stream.take_expired_count() as usize;
-        (self.counters).record_drops(DropReason::Expired, expired_count);
-        self.remove_oldest(expired_count.min(self.held.len()));
+        let expired_count = (self.stream.take_expired_count() as usize).min(self.held.len());
+        let packet_counts =
+            (self.held.range(..expired_count)).map(|held| usize::from(held.packet_count));
+        (self.counters).record_drops(DropReason::Expired, packet_counts.sum());
+        self.remove_oldest(expired_count);
         let offset = self.stream.confirmed_offset();
         if offset > self.confirmed_offset {
             (self.confirmed_offset, path.progress_time) = (offset, now);
@@ -206,14 +210,21 @@ impl<S: DatagramStream> Queue<S> {
     }
 
     fn write_packet(&mut self, now: Instant, path: &PathState, packet: &mut Packet) {
-        let sequence = get_sequence(packet);
-        match self.write_datagram(now, self.get_info(path).encode_packet(packet), sequence) {
+        let (count, sequence) = (packet.count_segments(), get_sequence(packet));
+        let datagram = self.get_info(path).encode_packet(packet);
+        match self.write_datagram(now, datagram, count as u16, sequence) {
             true => self.counters.sent.record_packet(packet),
-            false => (self.counters).record_drops(DropReason::Overflow, packet.count_segments()),
+            false => (self.counters).record_drops(DropReason::Overflow, count),
         }
     }
 
-    fn write_datagram(&mut self, now: Instant, datagram: &[u8], sequence: (u32, u32)) -> bool {
+    fn write_datagram(
+        &mut self,
+        now: Instant,
+        datagram: &[u8],
+        packet_count: u16,
+        sequence: (u32, u32),
+    ) -> bool {
         if self.held.len() >= MAX_HELD_COUNT
             || !self.is_dedicated && self.held_bytes >= MAX_SHARED_BYTES
         {
@@ -227,6 +238,7 @@ impl<S: DatagramStream> Queue<S> {
             end_offset,
             write_time: now,
             length: datagram.len() as u32,
+            packet_count,
             sequence,
         });
         true

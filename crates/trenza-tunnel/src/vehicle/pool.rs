@@ -27,8 +27,9 @@ const SHORT_FLOW_TIMEOUT: Duration = Duration::from_secs(1);
 const FLOW_TIMEOUT: Duration = Duration::from_secs(60);
 /// A flow other than TCP is short up to this many packets, which two DNS queries have.
 const SHORT_FLOW_PACKET_COUNT: u32 = 4;
-/// A stream without an owner is closed when it is idle this long.
-const STREAM_TIMEOUT: Duration = Duration::from_secs(30);
+/// A stream without an owner that is idle this long gets a probe. It closes when it is idle as long again
+/// after the confirmation, so that an outage closes no stream in which the hub holds packets.
+const STREAM_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least time between two bindings of a flow, and between two attempts to open the default streams.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -57,8 +58,16 @@ struct Entry<S> {
     kind: FlowKind,
     owner: Option<Owner>,
     use_time: Instant,
+    /// When it was last probed for being idle.
+    probe_time: Instant,
     /// When the hub was last told the owner, by a packet or a binding.
     announcement_time: Option<Instant>,
+}
+
+impl<S> Entry<S> {
+    fn is_probed(&self) -> bool {
+        self.probe_time > self.use_time
+    }
 }
 
 struct Owner {
@@ -226,12 +235,21 @@ impl<O: StreamOpener> Pool<O> {
             let is_default = class == Class::Standard
                 && (self.groups.get(&(class, entry.kind)))
                     .is_some_and(|group| group.shared[0] == Some(*number));
-            let (timeout, list) = match &entry.owner {
-                Some(owner) => (owner.get_timeout(), &mut idle_flows),
-                None => (STREAM_TIMEOUT, &mut idle_streams),
-            };
-            if !is_default && entry.queue.held_bytes() == 0 && now - entry.use_time >= timeout {
-                list.push(*number);
+            if entry.queue.held_bytes() > 0 {
+                if entry.is_probed() {
+                    entry.probe_time = now;
+                }
+                continue;
+            }
+            let idle_time = now - entry.use_time.max(entry.probe_time);
+            match &entry.owner {
+                Some(owner) if idle_time >= owner.get_timeout() => idle_flows.push(*number),
+                _ if entry.owner.is_some() || is_default || idle_time < STREAM_TIMEOUT => {}
+                _ if entry.is_probed() => idle_streams.push(*number),
+                _ => {
+                    entry.probe_time = now;
+                    entry.queue.send_probe(now, &self.paths[class.index()]);
+                }
             }
         }
         for number in idle_flows {
@@ -413,6 +431,7 @@ impl<O: StreamOpener> Pool<O> {
             kind,
             owner: None,
             use_time: now,
+            probe_time: Instant::ZERO,
             announcement_time: None,
         };
         self.entries.insert(number, entry);

@@ -36,7 +36,7 @@ pub fn run_steps(steps: impl IntoIterator<Item = Step>) {
         }
         check_devices(testbed);
     }
-    for _ in 0..8 {
+    for _ in 0..10 {
         testbed.deliver();
         testbed.advance(Duration::from_secs(31));
         check_devices(testbed);
