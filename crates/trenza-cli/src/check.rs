@@ -117,7 +117,7 @@ fn list_warnings(files: &TlsFiles, state_directory: &Path) -> Vec<String> {
 }
 
 /// Verifies the process's own certificate as peers with the same `ca` will. Returns its owner, and the time used.
-fn check_credentials(
+pub fn check_credentials(
     files: &TlsFiles,
     state_directory: &Path,
     role: Role,

@@ -29,7 +29,7 @@ enum Command {
     /// Run a backend node.
     Gateway(daemon::DaemonArguments),
     /// Run a connector on a service's host, so that its connections outlive any gateway.
-    Connector(daemon::DaemonArguments),
+    Connector(connector::ConnectorArguments),
     /// Run a vehicle's agent.
     Agent(daemon::DaemonArguments),
     /// Upload files through the running agent; succeeds only when every file is saved.

@@ -2,21 +2,31 @@
 
 mod authorization;
 mod connection;
+mod drain;
+mod errors;
+mod listeners;
 mod node_id;
 mod plain_receiver;
+mod snapshot;
+mod streams;
 mod tunnel;
+mod upgrade;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use clap::Args;
+use futures_util::future::OptionFuture;
 use tokio::net::UnixStream;
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
-use tracing::info;
+use tracing::{error, info};
 use trenza::resumable::{Acceptor, AcceptorConfig};
 use trenza::{Endpoint, EndpointError, ServerConfig};
 use trenza_forward::service::{Services, Vehicle};
 use trenza_linux::boot_id::read_boot_id;
+use trenza_linux::exec::{Inheritance, Signal, SignalQueue};
 use trenza_proto::tls::{PeerRoles, PeerVerifier};
 use trenza_wire::connector::{CLOSE_CODE_STOPPING, adapt_transport};
 use trenza_wire::protocol::InstanceId;
@@ -24,13 +34,35 @@ use trenza_wire::status::{ConnectorStatus, Status};
 use trenza_wire::upload::Manifest;
 
 use self::authorization::Authorizer;
+use self::drain::drain_streams;
+use self::listeners::Listeners;
 use self::node_id::derive_node_id;
+use self::snapshot::{Snapshot, WaitingStreams};
+use self::streams::StreamTable;
 use self::tunnel::Tunnel;
+use self::upgrade::{Upgrader, check_upgrade};
 use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
-use crate::control::{ControlHandler, ControlListener, StatusSource};
-use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
+use crate::control::{ControlHandler, StatusSource};
+use crate::daemon::{DaemonArguments, build_transport_config, notify_readiness, run_reload};
 use crate::status::http;
+
+const SIGNALS: [Signal; 4] = [
+    Signal::SIGTERM,
+    Signal::SIGINT,
+    Signal::SIGHUP,
+    Signal::SIGUSR2,
+];
+
+/// The command line of `connector`.
+#[derive(Args)]
+pub struct ConnectorArguments {
+    #[command(flatten)]
+    daemon: DaemonArguments,
+    /// Only check that this program can replace the running connector, which passes its requirements.
+    #[arg(long, hide = true)]
+    check_upgrade: Option<String>,
+}
 
 /// What all connections of a connector share.
 struct ConnectorContext {
@@ -41,6 +73,10 @@ struct ConnectorContext {
     authorizer: Arc<Authorizer>,
     /// Holds a token for each gateway that watches the announcements.
     gateways: TaskTracker,
+    streams: Arc<StreamTable>,
+    waiting_streams: WaitingStreams,
+    /// Cancelled at SIGTERM.
+    drain: CancellationToken,
 }
 
 struct Connector {
@@ -51,22 +87,41 @@ struct Connector {
 }
 
 /// Runs the connector until SIGTERM or SIGINT.
-pub async fn run(arguments: &DaemonArguments) -> Result<()> {
+pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
+    let (requirements, arguments) = (&arguments.check_upgrade, &arguments.daemon);
     let path = &arguments.file.config;
+    if let Some(requirements) = requirements {
+        return check_upgrade(path, requirements);
+    }
+    let signals = SignalQueue::block_signals(&SIGNALS)?;
+    let mut predecessor = read_predecessor().context("cannot read the previous program's state")?;
     let mut config = ConnectorConfig::load(path)?;
     let fixed_keys = FixedKeys::read(path, &["services"])?;
     arguments.prepare_process()?;
-    let mut signals = Signals::register()?;
-    let control = ControlListener::bind(&config.state_directory)?;
-    let http_listener = http::bind_listener(&mut config.metrics_listen)?;
+    let mut upgrader = Upgrader::new(&config)?;
+    let listeners = match &mut predecessor {
+        Some((inheritance, snapshot)) => {
+            Listeners::inherit(inheritance, &snapshot.listeners, &mut config)?
+        }
+        None => Listeners::bind(&mut config)?,
+    };
+    listeners.retain_descriptors(&mut upgrader)?;
     let files = config.tls.to_credential_files();
     let verifier = PeerVerifier::new(&files.load_with_state(&config.state_directory)?);
     let mut acceptor_config = AcceptorConfig::default();
     acceptor_config.max_streams = Vehicle::MAX_RESUMABLE_STREAM_COUNT;
-    let server_config = build_server_config(&config, arguments.key_log)?;
+    let server_config = ServerConfig {
+        inherited_sockets: listeners.quic_sockets,
+        ..build_server_config(&config, arguments.key_log)?
+    };
+    let services = Services::new(&config.state_directory, config.listen.port());
+    let instance = (predecessor.as_ref()).map_or_else(rand::random, |(_, each)| each.instance);
     let context = Arc::new(ConnectorContext {
-        instance: InstanceId(rand::random()),
-        services: Services::new(&config.state_directory, config.listen.port()),
+        instance: InstanceId(instance),
+        streams: StreamTable::new(&services),
+        waiting_streams: WaitingStreams::default(),
+        drain: CancellationToken::new(),
+        services,
         tunnel: (config.tunnel.as_ref())
             .map(|tunnel| Tunnel::start(tunnel, server_config.worker_count, path))
             .transpose()?,
@@ -75,6 +130,15 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         gateways: TaskTracker::new(),
     });
     context.services.replace(config.list_services());
+    if let Some(tunnel) = &context.tunnel {
+        // An open queue keeps the device and its routes until the next program has its own.
+        upgrader.retain_descriptor(&tunnel.host)?;
+    }
+    let inherited_stream_count = predecessor.map(|(mut inheritance, snapshot)| {
+        let stream_count = snapshot.streams.count_streams();
+        snapshot.streams.restore(&context, &mut inheritance);
+        stream_count
+    });
     let handler_shared = Arc::clone(&context);
     let endpoint = Endpoint::server_with_handler(server_config, move |connection| {
         connection::serve(Arc::clone(&handler_shared), connection)
@@ -95,10 +159,20 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
         endpoint: endpoint.clone(),
         context: Arc::clone(&context),
     });
-    info!(listen = %connector.listen, "connector started");
-    http::spawn_server(http_listener, connector.clone());
-    tokio::spawn(control.serve(connector));
+    match inherited_stream_count {
+        Some(stream_count) => {
+            info!(listen = %connector.listen, stream_count, "connector upgraded")
+        }
+        None => info!(listen = %connector.listen, "connector started"),
+    }
+    http::spawn_server(listeners.metrics, connector.clone());
+    tokio::spawn(listeners.control.serve(connector));
     notify_readiness();
+    let workers = endpoint.list_worker_runtimes();
+    (context
+        .waiting_streams
+        .start_remaining_streams(&context, &workers))
+    .await;
 
     let reload = {
         let (endpoint, context, path) = (endpoint.clone(), Arc::clone(&context), path.to_owned());
@@ -111,16 +185,52 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
             Ok(credentials_result?)
         }
     };
+    let handle_signals = async {
+        // A reload that waits for a disk must not delay the stop.
+        let mut pending_reload = None;
+        loop {
+            match signals.receive_signal().await? {
+                Signal::SIGHUP => {
+                    let (previous, reload) = (pending_reload.take(), reload.clone());
+                    pending_reload = Some(tokio::spawn(async move {
+                        OptionFuture::from(previous).await;
+                        run_reload(reload).await;
+                    }));
+                }
+                Signal::SIGUSR2 => {
+                    let Err(error) = upgrader.replace_program(&context, &endpoint).await;
+                    error!(
+                        error = format!("{error:#}"),
+                        "upgrade failed; this program keeps running"
+                    );
+                }
+                _ => return anyhow::Ok(()),
+            }
+        }
+    };
     tokio::select! {
-        () = signals.wait_for_termination(reload) => {}
+        result = handle_signals => result?,
         // The handler takes every connection, so this returns only if a worker has failed.
         _ = endpoint.accept() => bail!("a worker thread has stopped"),
     }
     info!("connector stopping");
+    let wait_for_second_signal = async {
+        while let Ok(Signal::SIGHUP | Signal::SIGUSR2) = signals.receive_signal().await {}
+    };
+    tokio::select! {
+        () = drain_streams(&context) => {}
+        () = wait_for_second_signal => {}
+    }
     endpoint
         .shutdown(CLOSE_CODE_STOPPING, "the connector is stopping")
         .await;
     Ok(())
+}
+
+/// What the previous program of this process has left, after an upgrade in place.
+fn read_predecessor() -> Result<Option<(Inheritance, Snapshot)>> {
+    let decode = |(inheritance, state): (_, Vec<u8>)| Ok((inheritance, Snapshot::decode(&state)?));
+    Inheritance::take()?.map(decode).transpose()
 }
 
 fn build_server_config(config: &ConnectorConfig, key_log: bool) -> Result<ServerConfig> {

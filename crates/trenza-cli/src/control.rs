@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -49,6 +50,24 @@ impl ControlListener {
             result => (result.map(Some).map(Self))
                 .with_context(|| format!("state_directory {}", state_directory.display())),
         }
+    }
+
+    /// Continues with the [descriptors](Self::get_descriptors) of this process's previous program.
+    pub fn inherit(directory: OwnedFd, socket: Option<(OwnedFd, u64)>) -> io::Result<Self> {
+        let adopt = |(socket, inode): (OwnedFd, u64)| {
+            UnixListener::from_std(socket.into()).map(|listener| (listener, inode))
+        };
+        Ok(Self(Some(DirectoryListener {
+            socket: socket.map(adopt).transpose()?,
+            locked_directory: directory.into(),
+        })))
+    }
+
+    /// The locked directory, and the socket with the inode number of its path.
+    pub fn get_descriptors(&self) -> Option<(BorrowedFd<'_>, Option<(BorrowedFd<'_>, u64)>)> {
+        let listener = self.0.as_ref()?;
+        let socket = (listener.socket.as_ref()).map(|(socket, inode)| (socket.as_fd(), *inode));
+        Some((listener.locked_directory.as_fd(), socket))
     }
 
     pub async fn serve(self, handler: Arc<impl ControlHandler>) {

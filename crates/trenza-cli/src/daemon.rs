@@ -120,19 +120,14 @@ impl Signals {
         })
     }
 
-    /// Returns at SIGTERM or SIGINT. Until then, each SIGHUP calls `reload` on a thread where its
-    /// files delay no connection.
+    /// Returns at SIGTERM or SIGINT. Until then, each SIGHUP [runs](run_reload) `reload`.
     pub async fn wait_for_termination(
         &mut self,
         reload: impl Fn() -> Result<()> + Clone + Send + 'static,
     ) {
         let handle_hangups = async {
             while self.hangup.recv().await.is_some() {
-                let result = tokio::task::spawn_blocking(reload.clone()).await;
-                match result.unwrap_or_else(|error| Err(error.into())) {
-                    Ok(()) => info!("reloaded"),
-                    Err(error) => warn!(error = format!("{error:#}"), "reload failed"),
-                }
+                run_reload(reload.clone()).await;
             }
         };
         tokio::select! {
@@ -140,5 +135,14 @@ impl Signals {
             _ = self.interrupt.recv() => {}
             () = handle_hangups => {}
         }
+    }
+}
+
+/// Calls `reload` on a thread where its files delay no connection, and logs the result.
+pub async fn run_reload(reload: impl FnOnce() -> Result<()> + Send + 'static) {
+    let result = tokio::task::spawn_blocking(reload).await;
+    match result.unwrap_or_else(|error| Err(error.into())) {
+        Ok(()) => info!("reloaded"),
+        Err(error) => warn!(error = format!("{error:#}"), "reload failed"),
     }
 }

@@ -10,6 +10,7 @@ mod proxy_header;
 mod queue_delay;
 mod reachability;
 mod read_delay;
+mod snapshot;
 mod socket_limit;
 mod state_table;
 mod udp_flow;
@@ -38,12 +39,13 @@ pub use self::plain::PlainStreams;
 use self::proxy_header::encode_proxy_header;
 use self::reachability::wait_until_unreachable;
 use self::read_delay::ReadDelay;
+pub use self::snapshot::{RelaySocket, SocketSnapshot};
 use self::socket_limit::{SocketLimit, SocketPermit};
 pub use self::state_table::StateSource;
 use crate::relay::dialer::{ServiceDialer, UdpSources, WindowSlot, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::tcp::ProgramSocket;
-use crate::relay::udp::{QueueBudget, ServiceSocket};
+use crate::relay::udp::{HeaderBuilder, QueueBudget, ServiceSocket};
 use crate::relay::{TrafficCounters, tcp};
 
 /// A service counts as unavailable for this long after a connection to it has failed.
@@ -106,6 +108,17 @@ impl Service {
         send: &mut impl ByteSender,
         receive: &mut impl ByteReceiver,
     ) -> Result<()> {
+        self.relay_observed_tcp(origin, send, receive, |_| {}).await
+    }
+
+    /// Like [`relay_tcp`](Self::relay_tcp), and passes the socket to `observe` before it carries the stream.
+    pub async fn relay_observed_tcp(
+        &self,
+        origin: &Origin,
+        send: &mut impl ByteSender,
+        receive: &mut impl ByteReceiver,
+        observe: impl FnOnce(&Arc<ProgramSocket>),
+    ) -> Result<()> {
         confirm_stream(receive, &receive.create_pause_guard()).await?;
         let _permit = origin.vehicle.reserve_socket(origin.class)?;
         let record = self.counters.start_record();
@@ -120,6 +133,22 @@ impl Service {
             }
         })
         .await?;
+        observe(&socket);
+        record.finish(
+            self.relay_socket(origin, &socket, Some(slot), send, receive)
+                .await,
+        )
+    }
+
+    /// `slot` is `None` if the service has already acknowledged a segment.
+    async fn relay_socket(
+        &self,
+        origin: &Origin,
+        socket: &Arc<ProgramSocket>,
+        slot: Option<WindowSlot>,
+        send: &mut impl ByteSender,
+        receive: &mut impl ByteReceiver,
+    ) -> Result<()> {
         let has_message = may_hold_message(receive, origin.class);
         // Boxed so that the tasks of other classes keep no room for it.
         let monitor = (origin.class == ClassName::Realtime)
@@ -128,8 +157,8 @@ impl Service {
             .map(|delay| Box::pin(self.monitor.monitor_tcp_flow(&origin.vehicle, delay)));
         let result = tokio::select! {
             biased;
-            result = tcp::relay(&socket, send, receive) => result,
-            error = wait_until_unreachable(&socket, slot, origin.class, has_message) => {
+            result = tcp::relay(socket, send, receive) => result,
+            error = wait_until_unreachable(socket, slot, origin.class, has_message) => {
                 self.record_attempt(Err(error))
             }
             Some(never) = OptionFuture::from(monitor) => match never {},
@@ -137,7 +166,7 @@ impl Service {
         if let Err(error) = &result {
             socket.report_dropped_message(self.config.name.as_str(), error);
         }
-        record.finish(result)
+        result
     }
 
     /// Looks for the faults of a UDP service that cause no ICMP error.
@@ -154,13 +183,16 @@ impl Service {
     }
 
     pub async fn connect_udp(self: &Arc<Self>, origin: &Origin) -> Result<ServiceSocket> {
-        let (service, header_origin) = (Arc::clone(self), origin.clone());
-        let build_header =
-            Box::new(move |address| service.build_proxy_header(&header_origin, address));
+        let build_header = self.create_header_builder(origin);
         let result = ServiceSocket::connect(&self.dialer, &origin.vehicle.name, build_header).await;
         let socket = self.record_attempt(result)?;
         check_descriptor(&socket, origin.class.into()).context(Refusal::SocketLimit)?;
         Ok(socket)
+    }
+
+    fn create_header_builder(self: &Arc<Self>, origin: &Origin) -> HeaderBuilder {
+        let (service, origin) = (Arc::clone(self), origin.clone());
+        Box::new(move |address| service.build_proxy_header(&origin, address))
     }
 
     /// Empty unless the service has `proxy_protocol` set.
@@ -250,28 +282,31 @@ impl Services {
                 .into_iter()
                 .map(|config| match self.find(&config.name, config.protocol) {
                     Ok(previous) if previous.config == *config => previous,
-                    previous => Arc::new(Service {
-                        config: config.clone(),
-                        monitor: ServiceMonitor::start(
-                            config,
-                            &self.notices,
-                            previous.as_ref().ok().map(|each| &each.monitor),
-                        ),
-                        dialer: ServiceDialer::new(
-                            &config.address,
-                            &config.source_addresses,
-                            &self.udp_sources,
-                        )
-                        .with_reply_timeout(config.reply_timeout),
-                        counters: previous
-                            .map(|previous| Arc::clone(&previous.counters))
-                            .unwrap_or_default(),
-                        failure_time: Mutex::default(),
-                    }),
+                    previous => self.create_service(config, previous.ok()),
                 });
         let services = services.collect();
         *self.list.write().unwrap() = services;
         self.udp_sources.set_service_ports(self.list_udp_ports());
+    }
+
+    fn create_service(
+        &self,
+        config: &ServiceConfig,
+        previous: Option<Arc<Service>>,
+    ) -> Arc<Service> {
+        let previous_monitor = previous.as_ref().map(|each| &each.monitor);
+        Arc::new(Service {
+            config: config.clone(),
+            monitor: ServiceMonitor::start(config, &self.notices, previous_monitor),
+            dialer: ServiceDialer::new(
+                &config.address,
+                &config.source_addresses,
+                &self.udp_sources,
+            )
+            .with_reply_timeout(config.reply_timeout),
+            counters: previous.map_or_else(Arc::default, |each| Arc::clone(&each.counters)),
+            failure_time: Mutex::default(),
+        })
     }
 
     fn list_udp_ports(&self) -> Vec<u16> {

@@ -8,6 +8,7 @@
 pub mod allocator;
 pub mod boot_id;
 pub mod descriptors;
+pub mod exec;
 pub mod file;
 pub mod isolation;
 pub mod listener;

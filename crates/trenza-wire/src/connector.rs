@@ -14,6 +14,8 @@ use crate::values::Name;
 pub const MAX_MESSAGE_LENGTH: u32 = 256 << 10;
 /// The application error code with which a stopping connector closes its connections.
 pub const CLOSE_CODE_STOPPING: u64 = 1;
+/// The code with which a connector closes them before an upgrade in place. Its instance continues.
+pub const CLOSE_CODE_UPGRADING: u64 = 2;
 
 /// How often a connector sends an empty datagram to each gateway that watches it.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);

@@ -85,6 +85,16 @@ impl Authorizer {
 
     /// Verifies `chain`, unless that has been done since the credentials last changed.
     pub fn verify_chain(&self, chain: Chain) -> Result<Arc<Credential>> {
+        self.add_chain(chain, false)
+    }
+
+    /// Accepts a chain that the process's previous program has verified, until the next periodic
+    /// check. Verifying a fleet's chains at once would delay its feeds by half a second.
+    pub fn restore_chain(&self, chain: Chain) -> Result<Arc<Credential>> {
+        self.add_chain(chain, true)
+    }
+
+    fn add_chain(&self, chain: Chain, is_inherited: bool) -> Result<Arc<Credential>> {
         let mut state = self.0.lock().unwrap();
         if let Some(credential) = state.credentials.get(&chain) {
             return Ok(Arc::clone(credential));
@@ -92,9 +102,14 @@ impl Authorizer {
         let identity = PeerIdentity::new(chain.clone());
         let name = Name::from_vehicle(&identity).context(Refusal::Unauthorized)?;
         let now = state.verifier.current_time()?;
-        (state.verifier.verify_vehicle(&chain, now))
-            .with_context(|| format!("vehicle {name}"))
-            .context(Refusal::Unauthorized)?;
+        let verified_until = if is_inherited {
+            UnixTime::since_unix_epoch(Duration::ZERO)
+        } else {
+            (state.verifier.verify_vehicle(&chain, now))
+                .with_context(|| format!("vehicle {name}"))
+                .context(Refusal::Unauthorized)?;
+            identity.find_next_expiry(now)
+        };
         let create_vehicle = |name: &Name| (Vehicle::new(name.as_str()), Instant::now());
         let entry = state.vehicles.entry(name.clone());
         let vehicle = Arc::clone(&entry.or_insert_with_key(create_vehicle).0);
@@ -107,7 +122,7 @@ impl Authorizer {
         let credential = Arc::new(Credential {
             not_before: identity.find_not_before(),
             first_use_time: Instant::now(),
-            verified_until: Mutex::new(identity.find_next_expiry(now)),
+            verified_until: Mutex::new(verified_until),
             identity,
             is_valid: AtomicBool::new(true),
             account: Arc::clone(account),
@@ -123,6 +138,10 @@ impl Authorizer {
 
     /// Applies each new verifier, and the passage of time, to the credentials in use.
     pub async fn run(self: Arc<Self>, mut verifiers: watch::Receiver<PeerVerifier>) {
+        // The first check would compete with the attachments of inherited streams.
+        if self.count_vehicles() > 0 {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
         verifiers.mark_changed();
         loop {
             let verifier = tokio::select! {
@@ -234,6 +253,10 @@ impl Grant {
     pub async fn wait_for_revocation(&self) -> anyhow::Error {
         self.revocation.cancelled().await;
         Refusal::Unauthorized.into()
+    }
+
+    pub fn get_credential(&self) -> Arc<Credential> {
+        Arc::clone(&self.credentials.lock().unwrap().present)
     }
 
     fn has_credential(&self, credential: &Arc<Credential>) -> bool {

@@ -1,25 +1,23 @@
 //! Serves the streams of one gateway connection.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
-use anyhow::{Context, Result, bail};
-use futures_util::{StreamExt, stream};
-use tracing::{debug, warn};
-use trenza::resumable::{Accepted, Expiry, Receiver, Sender, StreamKind};
+use anyhow::{Context, Result};
+use trenza::resumable::{Accepted, Receiver, Sender};
 use trenza::{Class, Connection};
-use trenza_forward::relay::udp::{EarlyInput, FlowSocket, ResumableFlow, read_clock};
-use trenza_forward::service::{Origin, PlainStreams, Service};
+use trenza_forward::service::{Origin, PlainStreams};
 use trenza_wire::connector::{
     Announcement, GatewayRequest, HEARTBEAT_INTERVAL, MAX_MESSAGE_LENGTH, RelayHeader,
 };
 use trenza_wire::protocol::{Refusal, Request, Stream, read_message, write_message};
 
 use super::ConnectorContext;
-use super::authorization::{Credential, Grant};
+use super::authorization::Credential;
+use super::errors::{find_refusal, log_error};
 use super::plain_receiver::PlainReceiver;
+use super::streams::StreamRequest;
 use super::tunnel::Tunnel;
-use crate::config::{ClassName, Name, Protocol};
+use crate::config::{Name, Protocol};
 
 /// Serves `connection` until it closes.
 pub async fn serve(context: Arc<ConnectorContext>, connection: Connection) {
@@ -76,14 +74,12 @@ async fn serve_stream(
         class,
     };
     stream.send.set_class(class.into());
+    if matches!(request, Request::Session { .. }) && context.drain.is_cancelled() {
+        stream.refuse(Refusal::ConnectorUnreachable);
+        return Ok(());
+    }
     if request.is_resumable() {
-        let request = ResumableRequest {
-            context,
-            service: service.clone(),
-            class,
-            origin,
-        };
-        return request.accept_pipe(&credential, stream).await;
+        return accept_pipe(&context, service, origin, &credential, stream).await;
     }
     let grant = credential.authorize_session(None);
     let serve = async {
@@ -120,10 +116,12 @@ async fn announce_services(context: &ConnectorContext, stream: &mut Stream) -> R
     let _notices = (context.services.notices).subscribe_connection(None, &connection);
     loop {
         connection.send_datagram(Default::default())?;
+        let is_draining = context.drain.is_cancelled();
         let announcement = Announcement {
             instance: context.instance,
             available_services: (context.services.list_available().into_iter())
                 .chain(context.tunnel.as_ref().map(|_| Name::tunnel()))
+                .filter(|_| !is_draining)
                 .collect(),
         };
         if previous.as_ref() != Some(&announcement) {
@@ -131,145 +129,69 @@ async fn announce_services(context: &ConnectorContext, stream: &mut Stream) -> R
         }
         tokio::select! {
             result = stream.send.finished() => return Ok(result?),
+            () = context.drain.cancelled(), if !is_draining => {}
             () = tokio::time::sleep(HEARTBEAT_INTERVAL) => {}
         }
     }
 }
 
-/// A session request or an attachment.
-struct ResumableRequest {
-    context: Arc<ConnectorContext>,
-    service: Name,
-    class: ClassName,
+/// Takes a session request or an attachment.
+async fn accept_pipe(
+    context: &ConnectorContext,
+    service: &Name,
     origin: Origin,
+    credential: &Arc<Credential>,
+    stream: Stream,
+) -> Result<()> {
+    let tunnel = (context.tunnel.as_ref()).filter(|_| *service == Name::tunnel());
+    if let Some(tunnel) = tunnel {
+        tunnel.record_certificate(credential.identity())?;
+    }
+    let (owner, label) = (&origin.vehicle.name, &context.instance.0);
+    let acceptor = context.acceptor.with_class(origin.class.into());
+    match (acceptor.accept_quic(owner, label, stream.send, stream.receive)).await? {
+        Accepted::Session => {}
+        Accepted::Attachment { id } => {
+            drop(credential.authorize_session(Some(id.session)));
+            context.waiting_streams.start_stream(context, id);
+        }
+        Accepted::Stream {
+            id,
+            kind,
+            sender,
+            receiver,
+        } => {
+            let request = StreamRequest {
+                service: service.clone(),
+                origin,
+                grant: credential.authorize_session(Some(id.session)),
+                kind,
+            };
+            // A task of its own is smaller than the one that has read the header.
+            match tunnel {
+                Some(tunnel) => {
+                    spawn_tunnel_stream(Arc::clone(tunnel), request, (sender, receiver))
+                }
+                None => (context.streams).spawn_relay(request, None, (sender, receiver)),
+            }
+        }
+    }
+    Ok(())
 }
 
-impl ResumableRequest {
-    fn find_tunnel(&self) -> Option<&Tunnel> {
-        (self.context.tunnel.as_deref()).filter(|_| self.service == Name::tunnel())
-    }
-
-    async fn accept_pipe(self, credential: &Arc<Credential>, stream: Stream) -> Result<()> {
-        if let Some(tunnel) = self.find_tunnel() {
-            tunnel.record_certificate(credential.identity())?;
-        }
-        let (owner, label) = (&self.origin.vehicle.name, &self.context.instance.0);
-        match self
-            .context
-            .acceptor
-            .with_class(self.class.into())
-            .accept_quic(owner, label, stream.send, stream.receive)
-            .await?
-        {
-            Accepted::Session => {}
-            Accepted::Attachment { id } => drop(credential.authorize_session(Some(id.session))),
-            Accepted::Stream {
-                id,
-                kind,
-                sender,
-                receiver,
-            } => {
-                let grant = credential.authorize_session(Some(id.session));
-                // A task of its own is smaller than the one that has read the header.
-                let task = self.serve_stream(Arc::clone(&grant), kind, sender, receiver);
-                tokio::spawn(grant.poll_budget.limit_future(task));
-            }
-        }
-        Ok(())
-    }
-
-    async fn serve_stream(
-        self,
-        grant: Arc<Grant>,
-        kind: StreamKind,
-        mut sender: Sender,
-        mut receiver: Receiver,
-    ) {
-        if let Some(tunnel) = self.find_tunnel() {
-            let (name, class) = (&self.origin.vehicle.name, self.class.into());
-            return tokio::select! {
-                biased;
-                _ = grant.wait_for_revocation() => {}
-                () = Box::pin(tunnel.serve_stream(name, class, kind, (sender, receiver))) => {}
-            };
-        }
-        let result = tokio::select! {
-            biased;
-            error = grant.wait_for_revocation() => Err(error),
-            result = self.relay_stream(kind, &mut sender, &mut receiver) => result,
-        };
-        if let Some(refusal) = find_refusal(&result) {
-            sender.reset(refusal as u64);
-        }
-        if let Err(error) = result {
-            log_error(&error.context(format!("vehicle {}", self.origin.vehicle.name)));
-        }
-    }
-
-    async fn relay_stream(
-        &self,
-        kind: StreamKind,
-        sender: &mut Sender,
-        receiver: &mut Receiver,
-    ) -> Result<()> {
-        let find_service = |protocol| self.context.services.find(&self.service, protocol);
-        match kind {
-            StreamKind::Bytes => {
-                find_service(Protocol::Tcp)?
-                    .relay_tcp(&self.origin, sender, receiver)
-                    .await
-            }
-            // Boxed to keep the task of a TCP connection small.
-            StreamKind::Datagrams(expiry) => {
-                Box::pin(self.relay_udp(&find_service(Protocol::Udp)?, expiry, sender, receiver))
-                    .await
-            }
-            StreamKind::Distributed => bail!(Refusal::InvalidRequest),
-        }
-    }
-
-    async fn relay_udp(
-        &self,
-        service: &Arc<Service>,
-        expiry: Expiry,
-        sender: &mut Sender,
-        receiver: &mut Receiver,
-    ) -> Result<()> {
-        let _permit = self.origin.vehicle.reserve_socket(self.class)?;
-        let record = service.counters.start_record();
-        let (mut early_input, guard) = (EarlyInput::default(), receiver.create_pause_guard());
-        let open = Box::pin(service.connect_udp(&self.origin));
-        let socket = Arc::new(early_input.read_during(open, receiver, guard).await?);
-        let flow = ResumableFlow {
-            socket: &FlowSocket::Service(Arc::clone(&socket)),
-            class: self.class,
-            expiry,
-            counters: &service.counters,
-            is_active: &AtomicBool::default(),
-        };
-        let replies = stream::repeat(()).then(|()| async {
-            (
-                socket.receive(expiry.deadline, &service.counters).await,
-                read_clock(),
-            )
-        });
+/// An upgrade or a stop resets such a stream, and its flows continue on a new one.
+fn spawn_tunnel_stream(tunnel: Arc<Tunnel>, request: StreamRequest, halves: (Sender, Receiver)) {
+    let StreamRequest {
+        origin,
+        grant,
+        kind,
+        ..
+    } = request;
+    tokio::spawn(grant.poll_budget.clone().limit_future(async move {
         tokio::select! {
             biased;
-            result = flow.relay(replies, sender, receiver, early_input) => result?,
-            error = socket.wait_for_refusal() => return Err(error),
-            never = service.monitor_udp_flow(&self.origin.vehicle, self.class, &socket) => match never {},
+            _ = grant.wait_for_revocation() => {}
+            () = tunnel.serve_stream(&origin.vehicle.name, origin.class.into(), kind, halves) => {}
         }
-        record.finish(sender.finish().map_err(Into::into))
-    }
-}
-
-fn find_refusal(result: &Result<()>) -> Option<Refusal> {
-    result.as_ref().err()?.downcast_ref().copied()
-}
-
-fn log_error(error: &anyhow::Error) {
-    match error.is::<Refusal>() {
-        true => warn!(error = format!("{error:#}"), "stream refused"),
-        false => debug!(error = format!("{error:#}"), "stream aborted"),
-    }
+    }));
 }

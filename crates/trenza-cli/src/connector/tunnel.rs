@@ -23,7 +23,6 @@ use crate::routing::start_connector_host;
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
 
 pub struct Tunnel {
-    #[allow(dead_code)]
     pub host: Arc<Host>,
     pub data_path: HubTunnel,
     /// The certificates behind the data path's claims.

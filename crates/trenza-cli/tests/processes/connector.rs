@@ -11,6 +11,8 @@ mod migration;
 mod outages;
 mod programs;
 mod selection;
+mod upgrade;
+mod upgrade_faults;
 
 use std::net::SocketAddr;
 

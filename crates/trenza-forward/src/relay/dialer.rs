@@ -73,6 +73,10 @@ impl ServiceDialer {
         self
     }
 
+    pub fn udp_sources(&self) -> &UdpSources {
+        &self.sources.udp
+    }
+
     /// Returns a socket that is connected to the best address of the service, and that address.
     pub async fn connect_udp(
         &self,

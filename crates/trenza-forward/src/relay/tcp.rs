@@ -5,6 +5,7 @@
 
 mod inbound;
 mod outbound;
+mod snapshot;
 mod socket;
 
 use std::convert::Infallible;
@@ -31,6 +32,7 @@ use trenza_wire::protocol::find_error_code;
 
 use self::inbound::Inbound;
 use self::outbound::State;
+pub use self::snapshot::TcpSnapshot;
 use self::socket::Directions;
 pub use self::socket::{ClientTable, ProgramSocket};
 use super::stream::{ByteReceiver, ByteSender, confirm_stream};
@@ -198,7 +200,7 @@ async fn discard_output(socket: &ProgramSocket) -> Result<()> {
 
 async fn copy_to_stream(socket: &ProgramSocket, send: &mut impl ByteSender) -> Result<()> {
     let mut has_backlog = false;
-    loop {
+    while !socket.inspect(|each| each.has_forwarded_fin) {
         let wait_for_input = async {
             poll_fn(|context| socket.stream.poll_read_ready(context)).await?;
             socket.wait_until(|each| each.outbound.may_forward()).await;
@@ -231,8 +233,9 @@ async fn deliver_end(socket: &ProgramSocket, send: &mut impl ByteSender) -> Resu
     socket.check_for_reset();
     socket.wait_until(|each| each.outbound.may_forward()).await;
     let has_fin = socket.inspect(|each| each.outbound.state() == State::Open) || socket.has_fin();
-    if has_fin {
+    if has_fin && !socket.inspect(|each| each.has_forwarded_fin) {
         send.finish()?;
+        socket.update(|each| each.has_forwarded_fin = true);
     }
     let report_progress = async {
         (socket.wait_until(|each| matches!(each.outbound.state(), State::Flushing { .. }))).await;
@@ -264,7 +267,11 @@ async fn transfer_message(
         return Ok(None);
     };
     let mut length = 0;
+    if !message.is_empty() {
+        length = send.write(&message).now_or_never().unwrap_or(Ok(0))?;
+    }
     while length < message.len() {
+        socket.update(|each| each.unsent_bytes = message[length..].to_vec());
         let state = socket.inspect(|each| each.outbound.state());
         tokio::select! {
             biased;
@@ -273,6 +280,7 @@ async fn transfer_message(
                 report_backlog(socket, send);
             }
         }
+        socket.update(|each| each.unsent_bytes = Vec::new());
     }
     Ok(Some(length))
 }
@@ -363,14 +371,17 @@ async fn copy_to_socket(
     socket: &Arc<ProgramSocket>,
     guard: &DeliveryGuard,
 ) -> Result<()> {
-    // Returns the bytes that have to wait.
+    // Returns false if bytes have to wait.
     let write_directly = |chunk: &[u8]| {
         socket.counters.record_received_bytes(chunk.len());
         let length = match guard.pause_guard.is_peer_confirmed() && !chunk.is_empty() {
             true => socket.write_bytes(chunk),
             false => 0,
         };
-        chunk[length..].to_vec()
+        if length < chunk.len() {
+            socket.update(|each| each.unwritten_bytes = chunk[length..].to_vec());
+        }
+        length == chunk.len()
     };
     let mut has_sink = false;
     loop {
@@ -379,11 +390,9 @@ async fn copy_to_socket(
             has_sink = true;
         }
         match receive.read_with(write_directly).await? {
-            Some(remainder) if remainder.is_empty() => {}
+            Some(true) => {}
             // Boxed so that the task of an idle connection keeps no room for them.
-            Some(remainder) => {
-                Box::pin(write_remainder(socket, &remainder, receive, guard)).await?
-            }
+            Some(false) => Box::pin(write_remainder(socket, receive, guard)).await?,
             None => break Box::pin(wait_for_permission(socket, receive, guard)).await?,
         }
         tokio::task::consume_budget().await;
@@ -404,15 +413,16 @@ async fn wait_for_permission(
 
 async fn write_remainder(
     socket: &ProgramSocket,
-    mut chunk: &[u8],
     receive: &impl ByteReceiver,
     guard: &DeliveryGuard,
 ) -> Result<()> {
     let write = async {
-        while !chunk.is_empty() {
+        while socket.inspect(|each| !each.unwritten_bytes.is_empty()) {
             socket.stream.writable().await?;
             wait_for_permission(socket, receive, guard).await?;
-            chunk = &chunk[socket.write_bytes(chunk)..];
+            let chunk = socket.update(|each| std::mem::take(&mut each.unwritten_bytes));
+            let length = socket.write_bytes(&chunk);
+            socket.update(|each| each.unwritten_bytes = chunk[length..].to_vec());
         }
         Ok(())
     };

@@ -32,7 +32,7 @@ pub use self::early_input::EarlyInput;
 use self::hold_timer::HoldTimer;
 use self::read_ahead::ReadAheadBudget;
 pub use self::resumable::ResumableFlow;
-pub use self::service_socket::ServiceSocket;
+pub use self::service_socket::{HeaderBuilder, ServiceSocket, UdpSnapshot};
 pub use self::socket::{DatagramSocket, Peer, create_socket};
 use self::writer::DatagramWriter;
 use super::{TrafficCounters, add_to_counter};

@@ -22,10 +22,13 @@ const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(2);
 /// a segment which is available at once keeps `slot`.
 pub async fn wait_until_unreachable(
     socket: &ProgramSocket,
-    mut slot: WindowSlot,
+    slot: Option<WindowSlot>,
     class: ClassName,
     has_message: bool,
 ) -> io::Error {
+    let Some(mut slot) = slot else {
+        return wait_for_silence(socket, class).await;
+    };
     if socket.wait_for_first_segment().now_or_never().is_none() {
         slot.set_held(false);
         socket.wait_for_first_segment().await;

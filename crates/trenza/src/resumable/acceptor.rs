@@ -7,6 +7,7 @@ use std::{fmt, io};
 use parking_lot::Mutex;
 use thiserror::Error;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
 use tokio::time::timeout;
 use trenza_proto::resumable::{Admission, Attach, Frame, LINGER_TIMEOUT, SessionTable, Stream};
 
@@ -30,6 +31,8 @@ pub struct Acceptor {
     pub(super) class: Class,
     /// Runs from the first pipe that is not a QUIC stream.
     pause_timer: Arc<OnceLock<Arc<PauseTimer>>>,
+    /// The task of each session's pipe holds a receiver, and ends once this is `true`.
+    is_stopping: watch::Sender<bool>,
 }
 
 /// What a pipe was for.
@@ -80,6 +83,7 @@ impl Acceptor {
             table: Arc::new(Mutex::new(SessionTable::new(config))),
             class: Class::default(),
             pause_timer: Arc::default(),
+            is_stopping: watch::Sender::new(false),
         }
     }
 
@@ -156,7 +160,13 @@ impl Acceptor {
                         )
                         .await?;
                         // The end of this pipe tells the client that this process may have ended.
-                        tokio::spawn(async move { pipe.wait_until_closed().await });
+                        let mut is_stopping = self.is_stopping.subscribe();
+                        tokio::spawn(async move {
+                            tokio::select! {
+                                () = pipe.wait_until_closed() => {}
+                                Ok(()) = async { is_stopping.wait_for(|each| *each).await.map(drop) } => {}
+                            }
+                        });
                         return Ok(Accepted::Session);
                     }
                     Err(rejection) => rejection,
@@ -167,6 +177,14 @@ impl Acceptor {
         pipe.write_frame(&[], &Frame::Reject(rejection)).await?;
         tokio::spawn(async move { timeout(LINGER_TIMEOUT, pipe.wait_until_closed()).await });
         Err(rejection.into())
+    }
+
+    /// Ends the pipe of every session request, and returns their number. Each client then opens no
+    /// stream until it has asked again, which the caller should refuse. Attachments are still accepted.
+    pub fn end_session_pipes(&self) -> usize {
+        let pipe_count = self.is_stopping.receiver_count();
+        self.is_stopping.send_replace(true);
+        pipe_count
     }
 
     /// Resets every stream of `owner` with `code`.

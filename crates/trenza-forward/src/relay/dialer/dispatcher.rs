@@ -90,6 +90,15 @@ impl Drop for WaiterGuard<'_> {
 }
 
 impl ServiceDialer {
+    /// The slot of a restored connection to `address`. It is not held yet.
+    pub fn create_slot(&self, address: SocketAddr) -> WindowSlot {
+        WindowSlot {
+            dispatcher: Arc::clone(&self.dispatcher),
+            address,
+            is_held: false,
+        }
+    }
+
     /// Waits in the service's queue for a connection, which takes no descriptor that is reserved for
     /// a higher `priority`. Every caller passes an equivalent `report_overload`.
     ///

@@ -44,6 +44,11 @@ pub(super) struct Directions {
     pub read_length: u64,
     /// Whether the stream's peer had acknowledged all of those when the relay failed.
     pub is_stream_empty: bool,
+    pub has_forwarded_fin: bool,
+    /// What the stream has not taken of those bytes. An upgrade in place finds no byte in a task.
+    pub unsent_bytes: Vec<u8>,
+    /// What has been read from the stream, and waits for room in the socket.
+    pub unwritten_bytes: Vec<u8>,
     waker: Option<Waker>,
 }
 
@@ -67,6 +72,9 @@ impl ProgramSocket {
                 inbound,
                 read_length: 0,
                 is_stream_empty: false,
+                has_forwarded_fin: false,
+                unsent_bytes: Vec::new(),
+                unwritten_bytes: Vec::new(),
                 waker: None,
             }),
         })
@@ -217,6 +225,12 @@ impl ProgramSocket {
         self.has_fin() && self.count_received_bytes() > 0
     }
 
+    /// Whether the program's kernel lacks bytes that the stream has delivered.
+    pub fn has_undelivered_input(&self) -> bool {
+        self.inspect(|each| !each.unwritten_bytes.is_empty())
+            || self.count_unacknowledged_bytes() > 0
+    }
+
     /// After a failure, counts and logs the bytes of a program that may not learn of their loss.
     pub fn report_dropped_message(&self, service: &str, error: &anyhow::Error) {
         let Some(info) = self.read_info() else {
@@ -270,6 +284,10 @@ impl ProgramSocket {
     }
 
     pub(super) fn shut_down_writing(&self) {
+        // A restored relay reads the stream's end again, and a second call could fail.
+        if self.inspect(|each| each.inbound == Inbound::ShutDown) {
+            return;
+        }
         match SockRef::from(&self.stream).shutdown(Shutdown::Write) {
             Ok(()) => self.update(|each| each.inbound.handle_shutdown()),
             Err(_) => self.record_reset(),

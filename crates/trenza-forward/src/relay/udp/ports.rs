@@ -167,6 +167,21 @@ impl UdpSources {
         Ok(UdpSource { port, socket })
     }
 
+    /// Continues the claim of a bound `socket` that the process's previous program has opened.
+    pub fn adopt_source(
+        &self,
+        vehicle_name: &str,
+        socket: UdpSocket,
+        service_port: u16,
+    ) -> io::Result<UdpSource> {
+        let source = socket.local_addr()?;
+        let pool = self.open_pool(PoolKey::new(source.ip(), service_port))?;
+        let port = pool.record_claim(source.port(), Owner::from_name(vehicle_name), None)?;
+        let _ = self.claims.try_send(());
+        let socket = socket.into();
+        Ok(UdpSource { port, socket })
+    }
+
     /// The usage of each source address that has had a flow to `service_port`.
     pub fn measure_usage(&self, service_port: u16) -> Vec<(IpAddr, PoolUsage)> {
         let pools = self.list_pools().into_iter();

@@ -5,11 +5,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt};
-use tokio::task::unconstrained;
+use futures_util::{FutureExt, Stream, StreamExt, TryFutureExt, poll};
+use tokio::task::{consume_budget, unconstrained};
 use tokio::time::sleep;
 use trenza::resumable::{Expiry, Receiver, Sender};
 use trenza_proto::Instant;
@@ -33,7 +34,7 @@ pub struct ResumableFlow<'a> {
 }
 
 /// A datagram that was read from the stream.
-struct Datagram {
+pub(super) struct Datagram {
     interval: Duration,
     bytes: Vec<u8>,
 }
@@ -43,6 +44,10 @@ impl Datagram {
         let interval = (bytes.first_chunk()).context("a datagram is shorter than its header")?;
         let interval = Duration::from_micros(u16::from_be_bytes(*interval).into());
         Ok(Self { interval, bytes })
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
     }
 
     fn get_payload(&self) -> &[u8] {
@@ -142,9 +147,8 @@ impl ResumableFlow<'_> {
                     continue;
                 }
                 if !guard.is_peer_confirmed() {
-                    timer
-                        .run_until_expiry(guard.confirm_peer().err_into())
-                        .await?;
+                    let wait = timer.run_until_expiry(guard.confirm_peer().err_into());
+                    self.hold_datagrams(&mut writer, &mut waiting, wait).await?;
                     continue;
                 }
                 let now = tokio::time::Instant::now();
@@ -161,13 +165,34 @@ impl ResumableFlow<'_> {
                     waiting.push_back(Datagram::parse(datagram)?);
                     timer.record_read();
                 }
-                timer
-                    .run_until_expiry(block.wait_for_end(self.socket))
-                    .await?;
+                let wait = timer.run_until_expiry(block.wait_for_end(self.socket));
+                self.hold_datagrams(&mut writer, &mut waiting, wait).await?;
             }
             timer.record_progress();
-            tokio::task::consume_budget().await;
+            (self.hold_datagrams(&mut writer, &mut waiting, consume_budget())).await;
         }
+    }
+
+    /// Awaits `task`. If that yields, a snapshot finds every datagram sent or in the service's socket.
+    async fn hold_datagrams<T>(
+        &self,
+        writer: &mut DatagramWriter,
+        waiting: &mut VecDeque<Datagram>,
+        task: impl Future<Output = T>,
+    ) -> T {
+        let FlowSocket::Service(socket) = self.socket else {
+            return task.await;
+        };
+        let mut task = pin!(task);
+        if let Poll::Ready(output) = poll!(&mut task) {
+            return output;
+        }
+        // If the socket's buffer is full, the next write or flush waits for it.
+        let _ = writer.try_flush();
+        *socket.held_datagrams.lock().unwrap() = std::mem::take(waiting);
+        let output = task.await;
+        *waiting = std::mem::take(&mut socket.held_datagrams.lock().unwrap());
+        output
     }
 
     async fn flush_writer(&self, writer: &mut DatagramWriter, timer: &mut HoldTimer) -> Result<()> {

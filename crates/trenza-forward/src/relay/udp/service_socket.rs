@@ -1,6 +1,9 @@
 //! The socket of one flow to a service. It moves between the service's addresses inside the flow,
 //! so the flow's streams and numbering continue.
 
+mod snapshot;
+
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
@@ -13,6 +16,9 @@ use tokio_util::sync::CancellationToken;
 use trenza_linux::peer_socket::SentDatagrams;
 use trenza_wire::protocol::Refusal;
 
+pub use self::snapshot::UdpSnapshot;
+use super::ports::UdpSource;
+use super::resumable::Datagram;
 use super::{DatagramSocket, Peer};
 use crate::relay::TrafficCounters;
 use crate::relay::dialer::{Destinations, PortLease, ServiceDialer, SocketHistory, Verdict};
@@ -23,7 +29,7 @@ const REFUSED_ERROR_INTERVAL: Duration = Duration::from_secs(2);
 const UNREACHABLE_ERROR_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the bytes to put before each payload for a destination.
-type HeaderBuilder = Box<dyn Fn(SocketAddr) -> Result<Vec<u8>> + Send + Sync>;
+pub type HeaderBuilder = Box<dyn Fn(SocketAddr) -> Result<Vec<u8>> + Send + Sync>;
 
 pub struct ServiceSocket {
     dialer: ServiceDialer,
@@ -34,6 +40,8 @@ pub struct ServiceSocket {
     refusal: CancellationToken,
     /// Locked during each send, so that it omits no datagram that has arrived.
     sent: Mutex<SentDatagrams>,
+    /// While the flow's task waits, the datagrams that it has read from its stream and not sent.
+    pub(super) held_datagrams: Mutex<VecDeque<Datagram>>,
 }
 
 struct ConnectedSocket {
@@ -54,14 +62,24 @@ impl ServiceSocket {
         build_header: HeaderBuilder,
     ) -> io::Result<Self> {
         let socket = ConnectedSocket::connect(dialer, vehicle_name, &build_header).await?;
-        Ok(Self {
+        Ok(Self::new(dialer, vehicle_name, build_header, socket))
+    }
+
+    fn new(
+        dialer: &ServiceDialer,
+        vehicle_name: &str,
+        build_header: HeaderBuilder,
+        socket: ConnectedSocket,
+    ) -> Self {
+        Self {
             dialer: dialer.clone(),
             vehicle_name: vehicle_name.to_owned(),
             build_header,
             current: watch::Sender::new(Arc::new(socket)),
             refusal: CancellationToken::new(),
             sent: Mutex::default(),
-        })
+            held_datagrams: Mutex::default(),
+        }
     }
 
     /// Whether the flow has to fail, because the service refuses datagrams at every address.
@@ -220,6 +238,16 @@ impl ConnectedSocket {
     ) -> io::Result<Self> {
         let (socket, address, port) = dialer.connect_udp(vehicle_name).await?;
         let header = build_header(address).map_err(io::Error::other)?.into();
+        Self::new(dialer, UdpSource { port, socket }, address, header)
+    }
+
+    fn new(
+        dialer: &ServiceDialer,
+        source: UdpSource,
+        address: SocketAddr,
+        header: Arc<[u8]>,
+    ) -> io::Result<Self> {
+        let (port, socket) = (source.port, source.socket);
         let socket = DatagramSocket::from_connected(socket)?;
         (dialer.destinations).update_socket_count(Instant::now(), address, 1);
         Ok(Self {

@@ -118,13 +118,23 @@ impl Pool {
             *socket = create_socket(source)?;
             return Ok(None);
         }
+        self.record_claim(port, owner, Some(entry)).map(Some)
+    }
+
+    /// The caller's socket is bound to `port`.
+    pub fn record_claim(
+        self: &Arc<Self>,
+        port: u16,
+        owner: Owner,
+        previous_entry: Option<Entry>,
+    ) -> io::Result<PortLease> {
         self.table.write_entry(port, Entry::new_open(owner))?;
-        Ok(Some(PortLease {
+        Ok(PortLease {
             pool: Arc::clone(self),
             port,
             owner,
-            previous_entry: Some(entry),
-        }))
+            previous_entry,
+        })
     }
 }
 

@@ -1,0 +1,165 @@
+//! Replaces a running connector's program (journal/connector-upgrade-in-place.md).
+//!
+//! Invariant: nothing is given up before the `execve`. The workers are only suspended, so after any
+//! failure they continue with the same streams, and the gateways connect again.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::process::Command;
+use tokio::time::timeout;
+use tracing::info;
+use trenza::Endpoint;
+use trenza_linux::exec::{execute_program, find_program_path};
+use trenza_wire::connector::CLOSE_CODE_UPGRADING;
+
+use super::ConnectorContext;
+use super::snapshot::{
+    FORMAT_VERSION, ListenerSnapshot, Snapshot, StreamsSnapshot, ensure_format_support,
+};
+use crate::check::check_credentials;
+use crate::config::{Config, ConnectorConfig, Role};
+use crate::daemon::{build_transport_config, flush_log};
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// A program that ignores its arguments also exits with 0, so only this output is a consent.
+const CHECK_ANSWER: &str = "ready to upgrade\n";
+/// The longest wait for connections to services that are being opened. The next program repeats the others.
+const CONNECT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What the next program has to accept: the argument of `--check-upgrade`, in JSON.
+#[derive(Deserialize, Serialize)]
+struct Requirements {
+    format_version: u32,
+    listen: SocketAddr,
+    metrics_listen: Option<SocketAddr>,
+    state_directory: PathBuf,
+}
+
+pub struct Upgrader {
+    program: PathBuf,
+    requirements: Requirements,
+    pub listeners: ListenerSnapshot,
+    /// They stay open across the `execve`.
+    retained_descriptors: Vec<OwnedFd>,
+}
+
+impl Upgrader {
+    /// `config` has its ports as they are in the file.
+    pub fn new(config: &ConnectorConfig) -> Result<Self> {
+        Ok(Self {
+            program: find_program_path().context("cannot find the program's path")?,
+            requirements: Requirements {
+                format_version: FORMAT_VERSION,
+                listen: config.listen,
+                metrics_listen: config.metrics_listen,
+                state_directory: config.state_directory.clone(),
+            },
+            listeners: ListenerSnapshot::default(),
+            retained_descriptors: Vec::new(),
+        })
+    }
+
+    /// Keeps a duplicate of `descriptor` open until the next program has started, and returns its number.
+    pub fn retain_descriptor(&mut self, descriptor: impl AsFd) -> Result<RawFd> {
+        let duplicate = descriptor.as_fd().try_clone_to_owned()?;
+        Ok(self.retained_descriptors.push_mut(duplicate).as_raw_fd())
+    }
+
+    /// Returns only if this program keeps running.
+    pub async fn replace_program(
+        &self,
+        context: &ConnectorContext,
+        endpoint: &Endpoint,
+    ) -> Result<Infallible> {
+        let program = &self.program;
+        info!(?program, "checking the program for an upgrade");
+        let identity = read_file_identity(program)?;
+        self.run_check().await?;
+        // While this waits for the lock, it already keeps further streams from connecting.
+        let mut lock = pin!(context.streams.connect_lock.write());
+        let _guard = timeout(CONNECT_WAIT_TIMEOUT, &mut lock).await;
+        ensure!(
+            read_file_identity(program)? == identity,
+            "{} has changed during its check",
+            program.display()
+        );
+        let sockets = endpoint.duplicate_sockets()?;
+        info!(?program, "upgrading");
+        flush_log();
+
+        // This thread does not yield from here on, so its own tasks are suspended too.
+        let _suspension = endpoint.suspend(CLOSE_CODE_UPGRADING, "the connector is upgrading")?;
+        let snapshot = Snapshot {
+            instance: context.instance.0,
+            listeners: ListenerSnapshot {
+                quic_sockets: sockets.iter().map(AsRawFd::as_raw_fd).collect(),
+                ..self.listeners.clone()
+            },
+            streams: StreamsSnapshot::take(context),
+        };
+        let descriptors =
+            (sockets.iter().chain(&self.retained_descriptors)).map(AsRawFd::as_raw_fd);
+        let descriptors = Vec::from_iter(descriptors.chain(snapshot.streams.list_descriptors()));
+        execute_program(program, &descriptors, &snapshot.encode()?)
+            .with_context(|| format!("cannot execute {}", program.display()))
+    }
+
+    async fn run_check(&self) -> Result<()> {
+        let mut command = Command::new(&self.program);
+        command
+            .args(std::env::args_os().skip(1))
+            .arg("--check-upgrade")
+            .arg(serde_json::to_string(&self.requirements)?)
+            .stdin(Stdio::null())
+            .kill_on_drop(true);
+        let program = self.program.display();
+        let output = (timeout(CHECK_TIMEOUT, command.output()).await)
+            .with_context(|| format!("{program} has not answered within {CHECK_TIMEOUT:?}"))?
+            .with_context(|| format!("cannot run {program}"))?;
+        ensure!(
+            output.status.success() && output.stdout == CHECK_ANSWER.as_bytes(),
+            "{program} has refused the upgrade ({}): {}",
+            output.status,
+            String::from_utf8_lossy(&output.stderr).trim()
+        );
+        Ok(())
+    }
+}
+
+/// Answers a running connector, which asks whether this program could replace it.
+pub fn check_upgrade(config_path: &Path, requirements: &str) -> Result<()> {
+    let running: Requirements = serde_json::from_str(requirements).context("--check-upgrade")?;
+    ensure_format_support(running.format_version)?;
+    let config = ConnectorConfig::load(config_path)?;
+    for (key, is_unchanged) in [
+        ("listen", config.listen == running.listen),
+        (
+            "metrics_listen",
+            config.metrics_listen == running.metrics_listen,
+        ),
+        (
+            "state_directory",
+            config.state_directory == running.state_directory,
+        ),
+    ] {
+        ensure!(is_unchanged, "key {key} has changed, which needs a restart");
+    }
+    check_credentials(&config.tls, &config.state_directory, Role::Connector)?;
+    build_transport_config(config.qlog_directory.as_deref())?;
+    Ok(std::io::stdout().write_all(CHECK_ANSWER.as_bytes())?)
+}
+
+fn read_file_identity(path: &Path) -> Result<impl PartialEq> {
+    let file = fs_err::metadata(path)?;
+    Ok((file.dev(), file.ino(), file.ctime(), file.ctime_nsec()))
+}

@@ -1,0 +1,191 @@
+//! An upgrade that is refused, fails, or is interrupted by a signal.
+
+use std::io::ErrorKind;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::Instant;
+
+use rustix::process::Signal;
+use toml::toml;
+use trenza_testbed::{Feed, FeedEnd, FeedRate, Node, Service, Testbed};
+
+use super::create_connector_testbed;
+use super::upgrade::{assert_complete_feeds, request_upgrade, start_busy_feeds, upgrade_connector};
+use crate::operations::{assert_delivery, assert_read_reset, assert_successful_exit, wait_until};
+use crate::support::PROGRAM;
+
+/// A testbed whose connector runs from a path that the test can replace.
+struct Installation {
+    testbed: Testbed,
+    path: PathBuf,
+}
+
+impl Installation {
+    fn start() -> Self {
+        let mut testbed = create_connector_testbed(2, 1);
+        let path = testbed.directory().join("trenza");
+        let config = std::fs::read_to_string(testbed.connectors[0].config_path()).unwrap();
+        let name = testbed.connectors[0].name.clone();
+        testbed.connectors[0] = Node::new(
+            &path,
+            testbed.directory(),
+            "connector",
+            name,
+            "connector.test",
+        );
+        (testbed.connectors[0].merge_config(config.parse().unwrap())).unwrap();
+        symlink(PROGRAM, &path).unwrap();
+        testbed.start().unwrap();
+        Self { testbed, path }
+    }
+
+    fn install_program(&self) {
+        let _ = std::fs::remove_file(&self.path);
+        symlink(PROGRAM, &self.path).unwrap();
+    }
+
+    /// Installs a script that runs `check_step` during the check, and `start_step` after the `execve`.
+    fn install_script(&self, check_step: &str, start_step: &str) {
+        let (shell, script) = (
+            self.path.with_file_name("sh"),
+            self.path.with_file_name("script"),
+        );
+        let _ = symlink("/bin/sh", &shell);
+        let text = format!(
+            "#!{}\ncase \"$*\" in\n*--check-upgrade*) {check_step};;\n*) {start_step};;\nesac\nexec {PROGRAM} \"$@\"\n",
+            shell.display()
+        );
+        std::fs::write(&script, text).unwrap();
+        std::fs::set_permissions(&script, PermissionsExt::from_mode(0o755)).unwrap();
+        std::fs::rename(script, &self.path).unwrap();
+    }
+
+    fn connector(&self) -> &Node {
+        &self.testbed.connectors[0]
+    }
+
+    /// Expects every feed to end in an error after correct bytes, and restarts the connector.
+    fn assert_resets_after(&mut self, kill_connector: impl FnOnce(&Self)) {
+        let feeds = start_busy_feeds(&self.testbed);
+        let idle = self.testbed.connect(0, Service::Records).unwrap();
+        kill_connector(self);
+        let process = self.testbed.connectors[0].process.as_mut().unwrap();
+        process.wait_for_exit().unwrap();
+        self.install_program();
+        self.testbed.connectors[0].start().unwrap();
+        [&idle.server, &idle.client]
+            .into_iter()
+            .for_each(assert_read_reset);
+        for (index, feed) in feeds.iter().enumerate() {
+            // Linux reports a reset once, so a socket's reader sees an end if its writer had the error.
+            match feed.wait_for_end().unwrap() {
+                FeedEnd::Truncated => wait_until("the reset at the socket's writer", || {
+                    feeds[index ^ 1].get_report().send_error == Some(ErrorKind::ConnectionReset)
+                }),
+                end => assert_eq!(end, FeedEnd::Failed(ErrorKind::ConnectionReset)),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_refused_or_failed_upgrade_leaves_the_connector_running() {
+    let mut installation = Installation::start();
+    let feeds = start_busy_feeds(&installation.testbed);
+    std::fs::remove_file(&installation.path).unwrap();
+    request_upgrade(installation.connector(), "No such file");
+    for (check_step, expected) in [
+        ("exit 0", "has refused the upgrade (exit status: 0)"),
+        ("touch \"$0\"", "has changed during its check"),
+        // Without its interpreter, the script passes the check and cannot be executed.
+        ("rm \"${0%/*}/sh\"", "cannot execute"),
+        (
+            r#"set -- "$1" "$2" "$3" "$4" "$(echo "$5" | sed 's/version":/&99/')""#,
+            "state has format 99",
+        ),
+    ] {
+        installation.install_script(check_step, "exit 1");
+        request_upgrade(installation.connector(), expected);
+    }
+    installation.install_program();
+    let config = std::fs::read_to_string(installation.connector().config_path()).unwrap();
+    for (change, expected) in [
+        (toml! { unknown_key = 1 }, "unknown field `unknown_key`"),
+        (toml! { listen = "127.0.0.1:1" }, "key listen has changed"),
+        (toml! { tls = { private_key = "absent.key" } }, "absent.key"),
+    ] {
+        let connector = &mut installation.testbed.connectors[0];
+        connector.merge_config(change.clone()).unwrap();
+        request_upgrade(connector, expected);
+        let key = change.keys().next().unwrap();
+        connector.remove_config_key(key).unwrap();
+        connector.remove_config_key("services").unwrap();
+        connector.merge_config(config.parse().unwrap()).unwrap();
+    }
+    upgrade_connector(&installation.testbed);
+    assert_complete_feeds(&feeds);
+}
+
+#[test]
+fn a_kill_during_the_check_or_after_the_exec_resets_every_stream() {
+    let mut installation = Installation::start();
+    for [check_step, start_step] in [
+        ["kill -KILL $PPID", ":"],
+        [":", "kill -KILL $$"],
+        [":", "exit 0"],
+    ] {
+        installation.assert_resets_after(|installation| {
+            installation.install_script(check_step, start_step);
+            installation.connector().send_signal(Signal::USR2).unwrap();
+        });
+    }
+}
+
+#[test]
+#[ignore = "takes 60 s"]
+fn a_kill_at_any_time_of_an_upgrade_resets_every_stream() {
+    const STEP_COUNT: u32 = 30;
+    let mut installation = Installation::start();
+    let start = Instant::now();
+    upgrade_connector(&installation.testbed);
+    let duration = start.elapsed();
+    for index in 0..STEP_COUNT {
+        installation.assert_resets_after(|installation| {
+            installation.connector().send_signal(Signal::USR2).unwrap();
+            sleep(2 * duration * index / STEP_COUNT);
+            installation.connector().send_signal(Signal::KILL).unwrap();
+        });
+    }
+}
+
+#[test]
+fn signals_that_arrive_during_an_upgrade_take_effect_after_it() {
+    let mut installation = Installation::start();
+    let connection = installation.testbed.connect(0, Service::Records).unwrap();
+    installation.install_script("kill -HUP $PPID", "kill -HUP $$; kill -USR2 $$");
+    installation.connector().send_signal(Signal::USR2).unwrap();
+    wait_until("the reload and the second upgrade", || {
+        let log = installation.connector().read_log();
+        log.contains("reloaded") && log.matches("connector upgraded").count() == 2
+    });
+    assert_delivery(&connection.client, &connection.server);
+
+    installation.install_program();
+    installation.testbed.connectors[0].start().unwrap();
+    installation.install_script("kill -TERM $PPID", ":");
+    request_upgrade(installation.connector(), "connector upgraded");
+    assert_successful_exit(&mut installation.testbed.connectors[0]);
+}
+
+#[test]
+fn a_pause_between_the_programs_closes_nothing() {
+    let installation = Installation::start();
+    let feeds = start_busy_feeds(&installation.testbed);
+    installation.install_script(":", "sleep 1.5");
+    upgrade_connector(&installation.testbed);
+    let connection = installation.testbed.connect(0, Service::Monitor).unwrap();
+    let feed = Feed::start(&connection.client, &connection.server, FeedRate::MONITOR);
+    assert_complete_feeds(&[feed.unwrap()]);
+    assert_complete_feeds(&feeds);
+}
