@@ -1,12 +1,12 @@
 """Regression checks of TCP forwards."""
 
 import pytest
-from entries import create_check, create_regression, run_entry
+from entries import create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
     create_regression("stops.check_stopping_agent_refuses_clients"),
-    create_check("stops.check_message_during_connector_restart", "a connector does not drain"),
+    create_regression("stops.check_message_during_connector_restart"),
     create_regression("forwarding.check_connection_burst_to_distant_service"),
     create_regression("forwarding.check_connection_burst_to_two_addresses"),
     create_regression("forwarding.check_connection_bursts_of_two_outages"),

@@ -79,6 +79,10 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     };
     signals.wait_for_termination(reload).await;
     info!("agent stopping");
+    tokio::select! {
+        _ = join_all(agent.forwards.iter().map(|forward| forward.drain())) => {}
+        () = signals.wait_for_termination(|| Ok(())) => {}
+    }
     let stop_forwards = join_all(agent.forwards.iter().map(|forward| forward.stop()));
     let stop_forwards = join(
         stop_forwards,

@@ -1,5 +1,6 @@
 //! A `[[forwards]]` entry: a local listener whose traffic goes to one service.
 
+mod drain;
 mod feed;
 mod resumable;
 mod service_state;
@@ -32,6 +33,10 @@ pub struct Forward {
     config: ForwardConfig,
     pub dialer: Arc<Dialer>,
     client: Client,
+    /// Cancelled at SIGTERM, before `shutdown`.
+    drain: CancellationToken,
+    /// Has the listener's task until the drain is complete.
+    tcp_listeners: TaskTracker,
     shutdown: CancellationToken,
     /// The TCP connections on plain streams.
     plain_streams: TaskTracker,
@@ -56,6 +61,8 @@ impl Forward {
                 },
                 dialer,
                 client,
+                drain: CancellationToken::new(),
+                tcp_listeners: TaskTracker::new(),
                 shutdown: CancellationToken::new(),
                 plain_streams: TaskTracker::new(),
                 counters: Arc::default(),
@@ -73,7 +80,7 @@ impl Forward {
                 let marker_name =
                     format!("feed-{}-{}", config.service, config.listen).replace(':', "-");
                 forward.open_feed_marker(state_directory.join(marker_name));
-                tokio::spawn(Arc::clone(&forward).serve_tcp(listener));
+                (forward.tcp_listeners).spawn(Arc::clone(&forward).serve_tcp(listener));
             }
             Protocol::Udp => {
                 let socket =

@@ -11,6 +11,7 @@ mod migration;
 mod outages;
 mod programs;
 mod selection;
+mod stops;
 mod upgrade;
 mod upgrade_faults;
 

@@ -12,18 +12,14 @@ use trenza_linux::listener::accept_with_retry;
 use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request, Stream};
 
 use super::Forward;
+use super::drain::close_listener;
 use super::feed::FeedFlow;
 use crate::agent::dialer::ACQUIRE_TIMEOUT;
 
 impl Forward {
     pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
         let (budget, mut clients) = (PollBudget::default(), ClientTable::default());
-        loop {
-            let accept = accept_with_retry(self.config.class.into(), || listener.accept());
-            // A stopping agent must refuse a client, which could otherwise write and close unaware.
-            let Some((stream, client)) = self.shutdown.run_until_cancelled(accept).await else {
-                return;
-            };
+        let mut serve_client = |(stream, client)| {
             let socket = clients.add_socket(stream, client, &self.counters);
             let forward = Arc::clone(&self);
             tokio::spawn(budget.limit_future(async move {
@@ -36,7 +32,14 @@ impl Forward {
                 });
                 forward.record_close(client, result);
             }));
+        };
+        let accept = || accept_with_retry(self.config.class.into(), || listener.accept());
+        while let Some(client) = self.drain.run_until_cancelled(accept()).await {
+            serve_client(client);
         }
+        // A stopping agent must refuse a client, which could otherwise write and close unaware.
+        close_listener(listener).into_iter().for_each(serve_client);
+        self.wait_for_messages(&clients).await;
     }
 
     async fn relay_tcp(&self, socket: &Arc<ProgramSocket>, feed_flow: &FeedFlow<'_>) -> Result<()> {

@@ -351,6 +351,11 @@ impl StreamSink for ProgramSocket {
 pub struct ClientTable(HashMap<(Option<SocketAddr>, SocketAddr), Weak<ProgramSocket>>);
 
 impl ClientTable {
+    /// The sockets that are still open, but only the latest with each pair of addresses.
+    pub fn list_sockets(&self) -> impl Iterator<Item = Arc<ProgramSocket>> {
+        self.0.values().filter_map(Weak::upgrade)
+    }
+
     /// Also tells an earlier socket with the same addresses that its client has reused the port.
     pub fn add_socket(
         &mut self,

@@ -1,0 +1,141 @@
+//! A process that stops at SIGTERM first delivers the messages whose clients have closed.
+
+use std::io::{Read, Write};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{scope, sleep};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use trenza_emulator::LinkConfig;
+use trenza_testbed::{LinkSpec, Node, Service, Testbed, TestbedConfig};
+
+use crate::operations::{assert_read_reset, assert_successful_exit, generate_bytes, wait_until};
+use crate::support::PROGRAM;
+
+/// Its link has an RTT of 300 ms, so many messages are in transit.
+fn start_distant_testbed(connector_count: usize) -> Testbed {
+    let link = LinkSpec {
+        name: "cellular",
+        backup: false,
+        config: LinkConfig::new(20_000_000, 20_000_000, Duration::from_millis(300)),
+    };
+    let config = TestbedConfig {
+        program: PROGRAM.into(),
+        gateway_count: 2,
+        vehicle_count: 1,
+        links: vec![link],
+        seed: 1,
+    };
+    let mut testbed = Testbed::new(config).unwrap();
+    if connector_count > 0 {
+        testbed.add_connectors(connector_count).unwrap();
+    }
+    testbed.start().unwrap();
+    testbed.connect(0, Service::Records).unwrap();
+    testbed
+}
+
+fn send_message(testbed: &Testbed, message: &[u8]) {
+    let mut client = testbed.dial(0, Service::Records).unwrap();
+    client.write_all(message).unwrap();
+}
+
+fn receive_message(testbed: &Testbed) -> Vec<u8> {
+    let (mut server, mut message) = (testbed.accept(Service::Records).unwrap(), Vec::new());
+    server.read_to_end(&mut message).unwrap();
+    message
+}
+
+fn restart_node(node: &mut Node) {
+    node.send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(node);
+    node.start().unwrap();
+}
+
+fn check_rolling_restart(connector_count: usize) {
+    const END_MARKER: &[u8] = b"end";
+    let mut testbed = start_distant_testbed(connector_count);
+    let mut connectors = std::mem::take(&mut testbed.connectors);
+    let is_done = AtomicBool::new(false);
+    let (message_count, mut messages) = scope(|scope| {
+        let sender = scope.spawn(|| {
+            let indices = (0_u32..).take_while(|_| !is_done.load(Relaxed));
+            let count = (indices.inspect(|index| {
+                send_message(&testbed, &index.to_be_bytes());
+                sleep(Duration::from_millis(20));
+            }))
+            .count();
+            sleep(Duration::from_secs(5));
+            send_message(&testbed, END_MARKER);
+            count as u32
+        });
+        let receiver = scope.spawn(|| {
+            let messages = std::iter::repeat_with(|| receive_message(&testbed));
+            Vec::from_iter(messages.take_while(|message| message != END_MARKER))
+        });
+        let guard = scopeguard::guard((), |()| is_done.store(true, Relaxed));
+        for connector in &mut connectors {
+            sleep(Duration::from_secs(2));
+            restart_node(connector);
+        }
+        drop(guard);
+        (sender.join().unwrap(), receiver.join().unwrap())
+    });
+    messages.sort();
+    assert_eq!(messages.len(), message_count as usize);
+    assert!(
+        messages
+            .into_iter()
+            .eq((0..message_count).map(u32::to_be_bytes))
+    );
+}
+
+#[test]
+fn a_restart_of_the_only_connector_loses_no_message() {
+    check_rolling_restart(1);
+}
+
+#[test]
+fn a_rolling_restart_of_connectors_loses_no_message() {
+    check_rolling_restart(2);
+}
+
+#[test]
+fn a_stopping_agent_delivers_the_messages_of_closed_clients() {
+    for connector_count in [0, 1] {
+        let mut testbed = start_distant_testbed(connector_count);
+        let open = testbed.connect(0, Service::Records).unwrap();
+        // The agent finds some of these only in its listener's queue.
+        testbed.agents[0].send_signal(Signal::STOP).unwrap();
+        let mut expected = [10, 1000, 30_000].map(generate_bytes);
+        expected
+            .iter()
+            .for_each(|each| send_message(&testbed, each));
+        for signal in [Signal::TERM, Signal::CONT] {
+            testbed.agents[0].send_signal(signal).unwrap();
+        }
+        let mut messages = [(); 3].map(|()| receive_message(&testbed));
+        [&mut expected, &mut messages]
+            .into_iter()
+            .for_each(|each| each.sort());
+        assert!(messages == expected);
+        assert_successful_exit(&mut testbed.agents[0]);
+        assert_read_reset(&open.server);
+    }
+}
+
+#[test]
+fn a_drain_ends_although_a_service_never_answers() {
+    let mut testbed = start_distant_testbed(1);
+    let connection = testbed.connect(0, Service::Records).unwrap();
+    connection
+        .client
+        .shutdown(std::net::Shutdown::Write)
+        .unwrap();
+    testbed.connectors[0].send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(&mut testbed.connectors[0]);
+    assert_read_reset(&connection.client);
+    wait_until("the warning", || {
+        testbed.connectors[0].read_log().contains("count=1")
+    });
+}
