@@ -98,7 +98,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     let mut config = ConnectorConfig::load(path)?;
     let fixed_keys = FixedKeys::read(path, &["services"])?;
     arguments.prepare_process()?;
-    let mut upgrader = Upgrader::new(&config)?;
+    let mut upgrader = Upgrader::new(path)?;
     let listeners = match &mut predecessor {
         Some((inheritance, snapshot)) => {
             Listeners::inherit(inheritance, &snapshot.listeners, &mut config)?

@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::io::Write;
-use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -17,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 use tokio::time::timeout;
+use toml::Table;
 use tracing::info;
 use trenza::Endpoint;
 use trenza_linux::exec::{execute_program, find_program_path};
@@ -36,13 +36,15 @@ const CHECK_ANSWER: &str = "ready to upgrade\n";
 /// The longest wait for connections to services that are being opened. The next program repeats the others.
 const CONNECT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The inherited descriptors depend on these keys, and no check could try out other values.
+const RESTART_KEYS: [&str; 4] = ["listen", "metrics_listen", "state_directory", "tunnel"];
+
 /// What the next program has to accept: the argument of `--check-upgrade`, in JSON.
 #[derive(Deserialize, Serialize)]
 struct Requirements {
     format_version: u32,
-    listen: SocketAddr,
-    metrics_listen: Option<SocketAddr>,
-    state_directory: PathBuf,
+    /// The running connector's values of `RESTART_KEYS`.
+    fixed_values: Table,
 }
 
 pub struct Upgrader {
@@ -54,15 +56,12 @@ pub struct Upgrader {
 }
 
 impl Upgrader {
-    /// `config` has its ports as they are in the file.
-    pub fn new(config: &ConnectorConfig) -> Result<Self> {
+    pub fn new(config_path: &Path) -> Result<Self> {
         Ok(Self {
             program: find_program_path().context("cannot find the program's path")?,
             requirements: Requirements {
                 format_version: FORMAT_VERSION,
-                listen: config.listen,
-                metrics_listen: config.metrics_listen,
-                state_directory: config.state_directory.clone(),
+                fixed_values: read_fixed_values(config_path)?,
             },
             listeners: ListenerSnapshot::default(),
             retained_descriptors: Vec::new(),
@@ -141,22 +140,20 @@ pub fn check_upgrade(config_path: &Path, requirements: &str) -> Result<()> {
     let running: Requirements = serde_json::from_str(requirements).context("--check-upgrade")?;
     ensure_format_support(running.format_version)?;
     let config = ConnectorConfig::load(config_path)?;
-    for (key, is_unchanged) in [
-        ("listen", config.listen == running.listen),
-        (
-            "metrics_listen",
-            config.metrics_listen == running.metrics_listen,
-        ),
-        (
-            "state_directory",
-            config.state_directory == running.state_directory,
-        ),
-    ] {
+    let values = read_fixed_values(config_path)?;
+    for key in RESTART_KEYS {
+        let is_unchanged = values.get(key) == running.fixed_values.get(key);
         ensure!(is_unchanged, "key {key} has changed, which needs a restart");
     }
     check_credentials(&config.tls, &config.state_directory, Role::Connector)?;
     build_transport_config(config.qlog_directory.as_deref())?;
     Ok(std::io::stdout().write_all(CHECK_ANSWER.as_bytes())?)
+}
+
+fn read_fixed_values(config_path: &Path) -> Result<Table> {
+    let mut values: Table = fs_err::read_to_string(config_path)?.parse()?;
+    values.retain(|key, _| RESTART_KEYS.contains(&key));
+    Ok(values)
 }
 
 fn read_file_identity(path: &Path) -> Result<impl PartialEq> {

@@ -2,7 +2,8 @@
 
 use std::io::ErrorKind;
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::thread::sleep;
 use std::time::Instant;
 
@@ -12,8 +13,15 @@ use trenza_testbed::{Feed, FeedEnd, FeedRate, Node, Service, Testbed};
 
 use super::create_connector_testbed;
 use super::upgrade::{assert_complete_feeds, request_upgrade, start_busy_feeds, upgrade_connector};
-use crate::operations::{assert_delivery, assert_read_reset, assert_successful_exit, wait_until};
+use crate::operations::{
+    assert_delivery, assert_read_reset, assert_successful_exit, run_successfully, wait_until,
+};
 use crate::support::PROGRAM;
+
+fn write_script(path: &Path, text: &str) {
+    std::fs::write(path, text).unwrap();
+    std::fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap();
+}
 
 /// A testbed whose connector runs from a path that the test can replace.
 struct Installation {
@@ -56,8 +64,7 @@ impl Installation {
             "#!{}\ncase \"$*\" in\n*--check-upgrade*) {check_step};;\n*) {start_step};;\nesac\nexec {PROGRAM} \"$@\"\n",
             shell.display()
         );
-        std::fs::write(&script, text).unwrap();
-        std::fs::set_permissions(&script, PermissionsExt::from_mode(0o755)).unwrap();
+        write_script(&script, &text);
         std::fs::rename(script, &self.path).unwrap();
     }
 
@@ -143,7 +150,7 @@ fn a_kill_during_the_check_or_after_the_exec_resets_every_stream() {
 }
 
 #[test]
-#[ignore = "takes 60 s"]
+#[ignore = "takes 40 s"]
 fn a_kill_at_any_time_of_an_upgrade_resets_every_stream() {
     const STEP_COUNT: u32 = 30;
     let mut installation = Installation::start();
@@ -188,4 +195,36 @@ fn a_pause_between_the_programs_closes_nothing() {
     let feed = Feed::start(&connection.client, &connection.server, FeedRate::MONITOR);
     assert_complete_feeds(&[feed.unwrap()]);
     assert_complete_feeds(&feeds);
+}
+
+#[test]
+fn the_package_upgrades_in_place_unless_the_process_would_die_of_the_signal() {
+    let installation = Installation::start();
+    let (testbed, directory) = (&installation.testbed, installation.testbed.directory());
+    let connection = testbed.connect(0, Service::Monitor).unwrap();
+    for (name, command) in [
+        ("systemctl", "echo $MAIN_PID"),
+        ("deb-systemd-invoke", "echo $@"),
+    ] {
+        write_script(&directory.join(name), &format!("#!/bin/sh\n{command}\n"));
+    }
+    let run_script = |node: &Node| {
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/packaging/upgrade-connector");
+        let pid = node.process.as_ref().unwrap().0.id();
+        run_successfully(
+            (Command::new(script).arg(&installation.path))
+                .env("PATH", format!("{}:/usr/bin:/bin", directory.display()))
+                .env("MAIN_PID", pid.to_string()),
+        )
+    };
+    std::fs::remove_file(&installation.path).unwrap();
+    run_successfully(Command::new("cp").arg(PROGRAM).arg(&installation.path));
+    assert_eq!(run_script(installation.connector()), "");
+    // A gateway handles the same signals as a connector that cannot upgrade in place.
+    assert_eq!(
+        run_script(&testbed.gateways[0]),
+        "try-restart trenza-connector.service\n"
+    );
+    assert_delivery(&connection.client, &connection.server);
+    assert!(installation.connector().read_log().contains("upgrading"));
 }
