@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream, UdpSocket};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::Duration;
 
@@ -50,21 +50,6 @@ pub fn assert_complete_feeds(feeds: &[Feed]) {
     for feed in feeds {
         assert_eq!(feed.wait_for_end().unwrap(), FeedEnd::Complete);
     }
-}
-
-/// Runs `task` during upgrades, each of which follows the previous one after up to 0.2 s.
-fn run_during_upgrades<T>(testbed: &Testbed, task: impl FnOnce() -> T) -> T {
-    let (is_done, connector) = (AtomicBool::new(false), &testbed.connectors[0]);
-    scope(|scope| {
-        scope.spawn(|| {
-            for index in (0..).take_while(|_| !is_done.load(Relaxed)) {
-                sleep(Duration::from_millis(index * 37 % 200));
-                request_upgrade(connector, "connector upgraded");
-            }
-        });
-        let _guard = scopeguard::guard((), |()| is_done.store(true, Relaxed));
-        task()
-    })
 }
 
 fn get_byte(offset: usize) -> u8 {
@@ -174,10 +159,21 @@ fn each_short_connection_reaches_the_service_once() {
         drop(server);
         assert_bytes_and_end(&client, index);
     };
-    run_during_upgrades(&testbed, || {
-        let is_short =
-            |_: &usize| count_log_lines(&testbed.connectors[0], "connector upgraded") < 15;
-        (0..).take_while(is_short).for_each(exchange_messages);
+    let exchange_count = AtomicUsize::new(0);
+    scope(|scope| {
+        // The delays put the upgrades at different steps of an exchange.
+        let upgrades = scope.spawn(|| {
+            for delay_ms in 0..15 {
+                let count = exchange_count.load(Relaxed);
+                wait_until("an exchange", || exchange_count.load(Relaxed) > count);
+                sleep(Duration::from_millis(delay_ms));
+                upgrade_connector(&testbed);
+            }
+        });
+        while !upgrades.is_finished() {
+            exchange_messages(exchange_count.load(Relaxed));
+            exchange_count.fetch_add(1, Relaxed);
+        }
     });
 }
 
