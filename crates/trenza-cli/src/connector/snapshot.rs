@@ -248,3 +248,6 @@ fn log_reset(error: &anyhow::Error) {
     let error = format!("{error:#}");
     warn!(error, "resetting a stream that cannot be restored");
 }
+
+#[cfg(test)]
+mod tests;

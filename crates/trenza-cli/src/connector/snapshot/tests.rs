@@ -1,0 +1,89 @@
+use serde_json::{Value, json};
+use sha2::{Digest, Sha256};
+
+use super::*;
+
+/// Every field and every variant of the format occurs in it.
+fn create_snapshot() -> Snapshot {
+    let convert_seconds = |seconds: u64| json!({"secs": seconds, "nanos": 1});
+    let expiry = json!({"deadline": convert_seconds(2), "max_extension": convert_seconds(3)});
+    let kinds = [json!("Bytes"), json!({"Datagrams": expiry})];
+    let causes = json!(["Close", {"LocalReset": 4}, {"PeerReset": 5}, "PeerLoss"]);
+    let inbound = [
+        "Unconfirmed",
+        "Confirming",
+        "Open",
+        "ShutDown",
+        "Closed",
+        "Truncated",
+    ];
+    let create_socket = |index: usize| match inbound.get(index) {
+        Some(inbound) => json!({"Tcp": {
+            "address": "192.0.2.1:6", "read_length": 7, "has_forwarded_fin": true, "inbound": inbound,
+            "reset": (["Close", "CloseWithUnreadInput", "Abort"].get(index)),
+        }}),
+        None => json!({"Udp": {"address": "[fe80::1]:8", "scope_id": 9, "header": [10]}}),
+    };
+    let streams = (0..7).map(|index| {
+        let end = (causes.get(index)).map(|cause| json!({"cause": cause, "needs_delivery": true}));
+        json!({
+            "vehicle": "ambulance-001",
+            "stream": {
+                "snapshot": {
+                    "id": {"session": ([11; 16]), "number": index},
+                    "kind": kinds[index % 2],
+                    "hedging": (["Off", "Delayed", "Permanent"][index % 3]),
+                    "send": {"bytes": [12], "end_offset": 13, "has_fin": true, "limit": 14},
+                    "confirmed_position": 15,
+                    "datagram_ages": [[16, convert_seconds(17)]],
+                    "receive": {"bytes": [18], "end_offset": 19, "has_fin": false, "limit": 20},
+                    "end": end,
+                    "detached_duration": convert_seconds(21),
+                    "superseded_age": convert_seconds(22),
+                },
+                "boot_time": convert_seconds(23),
+                "is_peer_confirmed": true,
+            },
+            "relay": {
+                "chain_index": 24, "service": "monitor", "vehicle_address": "192.0.2.2:25",
+                "class": (["realtime", "standard", "video", "bulk"][index % 4]),
+                "socket": [26, create_socket(index)],
+            },
+        })
+    });
+    let snapshot = json!({
+        "instance": ([27; 8]),
+        "listeners": {
+            "quic_sockets": [28], "metrics_listener": 29, "locked_directory": 30,
+            "control_listener": [31, 32],
+        },
+        "streams": {
+            "sessions": [{
+                "owner": "ambulance-001", "id": ([11; 16]), "process": 33,
+                "used_numbers": [{"start": 34, "end": 35}],
+            }],
+            "chains": [[[36]]],
+            "streams": Value::from_iter(streams),
+        },
+    });
+    serde_json::from_value(snapshot).unwrap()
+}
+
+/// The encoding has no field names, so the next release would misread any change within one version.
+#[test]
+fn the_encoding_changes_only_with_the_format_version() {
+    let bytes = create_snapshot().encode().unwrap();
+    let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
+    assert_eq!((FORMAT_VERSION, digest.as_str()), (1, "2ffeb6f3b70add38"));
+    assert_eq!(Snapshot::decode(&bytes).unwrap().encode().unwrap(), bytes);
+}
+
+#[test]
+fn a_truncated_or_extended_snapshot_and_another_version_are_refused() {
+    let mut bytes = create_snapshot().encode().unwrap();
+    assert!((0..bytes.len()).all(|length| Snapshot::decode(&bytes[..length]).is_err()));
+    assert!(Snapshot::decode(&[&bytes[..], &[0]].concat()).is_err());
+    bytes[0] += 1;
+    let error = Snapshot::decode(&bytes).unwrap_err().to_string();
+    assert!(error.contains("has format 2"), "{error}");
+}
