@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 CRATES_DIRECTORY = Path(__file__).parents[2] / "crates"
-CRATES_WITH_CYCLES = {"trenza", "trenza-proto"}
+CRATES_WITH_CYCLES = {"trenza-proto"}
 COMMENT_OR_LITERAL = re.compile(
     r"""//[^\n]*|\bb?r(#*)".*?"\1|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.DOTALL
 )

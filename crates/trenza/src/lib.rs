@@ -18,18 +18,20 @@
 #![deny(unsafe_code)]
 
 mod config;
-mod connection;
 mod credentials;
+mod custom_link;
 mod endpoint;
 mod error;
 mod events;
 mod file_thread;
+mod gateway_entry;
 mod gateway_records;
 mod installation;
 pub mod io;
 mod network;
 mod pause_guard;
 mod process_record;
+mod sink;
 // Its items are documented at the crate's root.
 #[doc(hidden)]
 pub mod qlog;
@@ -40,23 +42,23 @@ mod stream;
 mod worker;
 
 pub use config::{ClientConfig, LinkConfig, LinkSource, ServerConfig};
-pub use connection::Connection;
 pub use credentials::{
     CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource, CredentialStatus, IdentityCheck,
     create_verifier,
 };
+pub use custom_link::CustomLink;
 pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
-pub use network::{CustomLink, InterfaceStatus, ensure_interface_support};
+pub use network::{InterfaceStatus, ensure_interface_support};
 pub use pause_guard::{ConfirmationError, PauseGuard};
 #[doc(inline)]
 pub use qlog::{QlogDirectory, QlogLimits};
 pub use receipt::ReceiptError;
 pub use secret::is_disk_fault;
+pub use sink::StreamSink;
 pub use stream::{
     ReadExactError, ReadToEndError, ReceiptReader, ReceiptSender, RecvStream, SendStream,
-    StreamSink,
 };
 #[cfg(feature = "pki")]
 pub use trenza_proto::pki;
@@ -67,6 +69,7 @@ pub use trenza_proto::{
     LinkStats, PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
     SendDatagramError, ServerLimits, Site, StreamId, TransportConfig, TransportError, WriteError,
 };
+pub use worker::Connection;
 pub use worker::{Suspension, SuspensionError};
 
 // For `trenza check`, which has no endpoint to ask for its `CredentialStatus`.

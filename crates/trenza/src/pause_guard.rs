@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use thiserror::Error;
 use trenza_proto::resumable::MAX_ACCEPT_DELAY;
 
-use crate::resumable::{Driver, StreamError};
+use crate::resumable::{Driver, Receiver, StreamError};
 use crate::{Connection, ConnectionError};
 
 /// Waits, after a pause of over 1 s, until a stream's peer has answered.
@@ -18,10 +18,10 @@ use crate::{Connection, ConnectionError};
 /// What arrived before or during a pause stays readable, although the peer may have reported a
 /// failure and repeated its request elsewhere. Use the guard between a read and its side effect.
 #[derive(Clone)]
-pub struct PauseGuard(pub(crate) GuardedPeer);
+pub struct PauseGuard(GuardedPeer);
 
 #[derive(Clone)]
-pub(crate) enum GuardedPeer {
+enum GuardedPeer {
     Connection(Connection),
     Resumable(Driver),
     Relayed(Arc<RelayedPeer>),
@@ -30,7 +30,7 @@ pub(crate) enum GuardedPeer {
 type RelayRequest = Pin<Box<dyn Future<Output = io::Result<()>> + Send>>;
 
 /// A stream's sender behind the relay that is the peer of `connection`.
-pub(crate) struct RelayedPeer {
+struct RelayedPeer {
     connection: Connection,
     request_confirmation: Box<dyn Fn() -> RelayRequest + Send + Sync>,
     creation_time: Instant,
@@ -120,6 +120,20 @@ impl PauseGuard {
             GuardedPeer::Resumable(driver) => Ok(driver.ping_peer().await?),
             GuardedPeer::Relayed(peer) => peer.ping_sender().await,
         }
+    }
+}
+
+impl Connection {
+    /// A guard that calls [`confirm_peer`](Self::confirm_peer).
+    pub fn create_pause_guard(&self) -> PauseGuard {
+        PauseGuard(GuardedPeer::Connection(self.clone()))
+    }
+}
+
+impl Receiver {
+    /// A guard that waits for the stream's other end, not for a gateway.
+    pub fn create_pause_guard(&self) -> PauseGuard {
+        PauseGuard(GuardedPeer::Resumable(self.driver.clone()))
     }
 }
 

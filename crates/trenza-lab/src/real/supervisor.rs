@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::UdpSocket;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
-use std::process::{Child, Command, Stdio};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::SystemTime;
 
@@ -20,11 +20,12 @@ use crate::plan::{NodeTransition, Plan};
 use crate::time::{Time, to_seconds};
 
 /// A node's process. Dropping it ends the process.
-struct Process(Child);
+struct Process(trenza_testbed::Process);
 
 impl Process {
     fn write_message(&mut self, message: &impl Serialize) -> Result<()> {
         let input = self
+            .0
             .0
             .stdin
             .as_mut()
@@ -33,24 +34,17 @@ impl Process {
     }
 
     fn send_signal(&self, signal: Signal) -> Result<()> {
-        Ok(kill(Pid::from_raw(self.0.id().try_into()?), signal)?)
+        Ok(kill(Pid::from_raw(self.0.0.id().try_into()?), signal)?)
     }
 
     /// Waiting closes standard input, at which the node writes out its events and kills itself.
     fn crash(mut self) -> Result<()> {
-        let status = self.0.wait()?;
+        let status = self.0.0.wait()?;
         ensure!(
             status.signal() == Some(Signal::SIGKILL as i32),
             "the process ended with {status}"
         );
         Ok(())
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        // Both calls succeed on a process that has already ended.
-        let _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 
@@ -93,16 +87,13 @@ impl<'a> Supervisor<'a> {
 
     fn spawn_process(&mut self) -> Result<()> {
         self.placeholder = None;
-        let child = Command::new(self.program)
-            .arg("node")
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .spawn();
-        let process = self.process.insert(Process(
-            child.with_context(|| format!("cannot start {}", self.program.display()))?,
-        ));
+        let mut command = Command::new(self.program);
+        command.arg("node").stdout(Stdio::piped());
+        let child = trenza_testbed::Process::spawn_with_stdin(&mut command, Stdio::piped())?;
+        let process = self.process.insert(Process(child));
         process.write_message(&self.settings)?;
         let output = process
+            .0
             .0
             .stdout
             .take()
@@ -166,10 +157,10 @@ impl<'a> Supervisor<'a> {
         let Some(Process(child)) = &mut self.process else {
             return Ok(self.earlier_usage);
         };
-        if let Some(status) = child.try_wait()? {
+        if let Some(status) = child.poll_exit()? {
             bail!("the process ended with {status}");
         }
-        Ok(self.earlier_usage + ProcessUsage::read(child.id())?)
+        Ok(self.earlier_usage + ProcessUsage::read(child.0.id())?)
     }
 
     fn apply_transition(&mut self, transition: NodeTransition, start: SystemTime) -> Result<()> {

@@ -1,6 +1,5 @@
 //! Updates a client's sockets and gateway addresses when the host's network changes.
 
-mod custom;
 mod interface;
 mod link_lookup;
 mod lookup;
@@ -26,12 +25,11 @@ use crate::io::register_reader;
 use crate::worker::{Command, Inbox, Worker};
 use crate::{LinkConfig, LinkHealth, LinkStats};
 
-pub use custom::CustomLink;
 use interface::Interface;
 pub use interface::{InterfaceStatus, ensure_interface_support};
 pub use lookup::resolve_host;
 use nat64_discovery::find_prefix;
-pub(crate) use resolver::{GatewayEntry, Resolver, parse_gateways};
+pub(crate) use resolver::{Resolver, parse_gateways};
 use source_port::{PORT_SEARCH_INTERVAL, Silence};
 
 /// One change of an interface causes a burst of notifications, which are handled together.

@@ -13,6 +13,7 @@ use trenza_proto::rank_gateways;
 
 use super::link_lookup::resolve_on_links;
 use super::{is_working, resolve_host};
+use crate::gateway_entry::GatewayEntry;
 use crate::worker::Worker;
 use crate::{EndpointError, LinkConfig, LinkSource};
 
@@ -21,15 +22,6 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the system's resolver has, and then a gateway at its addresses, before each link is tried.
 const LINK_LOOKUP_DELAY: Duration = Duration::from_secs(1);
-
-/// One entry of [`ClientConfig::gateways`](crate::ClientConfig::gateways).
-#[derive(Clone, Eq, PartialEq)]
-pub(crate) struct GatewayEntry {
-    pub index: usize,
-    pub name: String,
-    /// `None` for a host name.
-    address: Option<SocketAddr>,
-}
 
 pub(crate) fn parse_gateways(
     gateways: impl IntoIterator<Item = impl ToString>,

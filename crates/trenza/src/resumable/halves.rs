@@ -14,9 +14,8 @@ use trenza_proto::resumable::{ResumableId, Stream, StreamError};
 
 use super::driver::{Driver, read_clock, with_scratch};
 use super::pipe::Pipe;
-use crate::pause_guard::GuardedPeer;
+use crate::StreamSink;
 use crate::worker::read_suspend_duration;
-use crate::{PauseGuard, StreamSink};
 
 /// The sending half of a resumable stream. Every `async` method but `write_all` is cancel-safe.
 ///
@@ -31,7 +30,7 @@ pub struct Sender {
 ///
 /// Dropped before it has returned every byte and the end has arrived, it resets both directions with code 0.
 pub struct Receiver {
-    driver: Driver,
+    pub(crate) driver: Driver,
     /// Set on a node of a distributed stream. Its client forgets the bytes that were read, so they
     /// would be lost if the pause guard failed only after the read.
     pub(super) confirms_before_read: bool,
@@ -215,11 +214,6 @@ impl Receiver {
     /// The stream's identity.
     pub fn id(&self) -> ResumableId {
         self.driver.lock().stream.id()
-    }
-
-    /// A guard that waits for the stream's other end, not for a gateway.
-    pub fn create_pause_guard(&self) -> PauseGuard {
-        PauseGuard(GuardedPeer::Resumable(self.driver.clone()))
     }
 
     fn poll_input<T>(

@@ -1,6 +1,5 @@
 //! The receiving half of a stream.
 
-use std::cell::Cell;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
 use std::pin::Pin;
@@ -12,23 +11,9 @@ use thiserror::Error;
 use tokio::io::ReadBuf;
 use trenza_proto::ConnectionRef;
 
+use crate::sink::{SHARED_BUFFER_LENGTH, with_shared_buffer};
 use crate::worker::{Entry, Topic};
 use crate::{Connection, ReadError, StreamId, StreamSink};
-
-const SHARED_BUFFER_LENGTH: usize = 64 << 10;
-
-thread_local! {
-    static SHARED_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
-
-/// Lends `call` a buffer that belongs to the thread.
-pub(crate) fn with_shared_buffer<T>(call: impl FnOnce(&mut [u8]) -> T) -> T {
-    let mut buffer = SHARED_BUFFER.take();
-    buffer.resize(SHARED_BUFFER_LENGTH, 0);
-    let result = call(&mut buffer);
-    SHARED_BUFFER.set(buffer);
-    result
-}
 
 /// The receiving half of a stream.
 ///

@@ -6,8 +6,7 @@ use std::time::Duration;
 use trenza_proto::Instant;
 
 use super::{Entry, State, Topic, Worker};
-use crate::pause_guard::GuardedPeer;
-use crate::{Connection, ConnectionError, PauseGuard};
+use crate::{Connection, ConnectionError};
 
 /// The first round trip shows that the peer has the connection. The second lets the stream resets
 /// arrive that the peer could not send while it considered every link failed. A peer that has
@@ -67,11 +66,6 @@ impl State {
 }
 
 impl Connection {
-    /// A guard that calls [`confirm_peer`](Self::confirm_peer).
-    pub fn create_pause_guard(&self) -> PauseGuard {
-        PauseGuard(GuardedPeer::Connection(self.clone()))
-    }
-
     /// Waits for two round trips that begin after this call, as [`confirm_peer`](Self::confirm_peer)
     /// does after a pause. It delays no stream. A relay calls it when its next hop was paused.
     pub async fn ping_peer(&self) -> Result<(), ConnectionError> {

@@ -1,6 +1,7 @@
 //! One protocol endpoint, shared between the task that drives it and the application's handles.
 
 mod confirmation;
+mod connection;
 mod driver;
 mod input;
 mod moderation;
@@ -24,9 +25,10 @@ use trenza_proto::{
 };
 
 use self::sinks::ReadySink;
-use crate::network::GatewayEntry;
-use crate::{Connection, ConnectionError};
+use crate::ConnectionError;
+use crate::gateway_entry::GatewayEntry;
 
+pub use connection::Connection;
 pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
 pub(crate) use pause::{
     MIN_PAUSE, PauseDetector, TICK_INTERVAL, read_boot_time, read_suspend_duration,

@@ -6,7 +6,7 @@ use trenza_proto::{Class, ConnectionHandle, ConnectionRef, ReadError, StreamId};
 
 use super::table::{StreamEntry, wake_task};
 use super::{Entry, Worker};
-use crate::stream::with_shared_buffer;
+use crate::sink::with_shared_buffer;
 
 /// Further streams of one connection are left to their tasks, so that a burst of thousands does not
 /// delay the worker's other connections.

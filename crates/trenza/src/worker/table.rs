@@ -10,7 +10,7 @@ use trenza_proto::prefetch::{prefetch_bytes, prefetch_value};
 use trenza_proto::{self as proto, Class, Direction, Instant, StreamEvent, StreamId};
 
 use super::confirmation::ApplicationPings;
-use crate::connection::Owner;
+use super::connection::Owner;
 use crate::events::EVENT_CAPACITY;
 use crate::{Connection, ConnectionEvent, StreamSink, WriteError};
 

@@ -35,20 +35,20 @@ impl CustomLink {
         Self { address, open }
     }
 
-    pub(super) fn get_address(&self) -> io::Result<IpAddr> {
+    pub(crate) fn get_address(&self) -> io::Result<IpAddr> {
         (self.address.borrow()).ok_or_else(|| io::Error::other("the link has no address"))
     }
 
-    pub(super) fn open_socket(&self) -> io::Result<Backend> {
+    pub(crate) fn open_socket(&self) -> io::Result<Backend> {
         (self.open)()
     }
 
     /// Whether an address has been sent since the last call.
-    pub(super) fn take_change(&mut self) -> bool {
+    pub(crate) fn take_change(&mut self) -> bool {
         self.address.borrow_and_update().has_changed()
     }
 
-    pub(super) async fn forward_changes(mut self, changes: Arc<Notify>) {
+    pub(crate) async fn forward_changes(mut self, changes: Arc<Notify>) {
         while self.address.changed().await.is_ok() {
             changes.notify_one();
         }

@@ -11,17 +11,17 @@ use std::time::Instant;
 use bytes::Bytes;
 use trenza_proto::{ConnectionHandle, ConnectionRef, Direction, StreamId};
 
-use crate::network::GatewayEntry;
-use crate::worker::{Entry, SendEnd, Topic, Worker};
+use super::{Entry, SendEnd, Topic, Worker};
+use crate::gateway_entry::GatewayEntry;
 use crate::{
     Class, ConnectionError, ConnectionStats, Events, GatewayId, PathStats, PeerIdentity, ReadError,
-    RealtimeStatus, RecvStream, SendDatagramError, SendStream, WriteError,
+    RealtimeStatus, SendDatagramError, WriteError,
 };
 
 /// An authenticated connection over every link that works.
 ///
 /// Clones share it. It closes with code 0 when the last clone and the last of its streams are
-/// dropped, which discards unacknowledged data: wait for [`SendStream::finished`] first.
+/// dropped, which discards unacknowledged data: wait for [`SendStream::finished`](crate::SendStream::finished) first.
 ///
 /// Every `async` method is cancel-safe.
 #[derive(Clone)]
@@ -42,35 +42,6 @@ impl Drop for Owner {
 }
 
 impl Connection {
-    /// Opens a stream in both directions, waiting while the peer's stream limit is reached. The
-    /// peer learns of it with the first write.
-    pub async fn open_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
-        self.open_stream(Direction::Bidirectional)
-            .await
-            .map(|id| self.build_halves(id))
-    }
-
-    /// Like [`Connection::open_bi`], for a stream on which only this end sends.
-    pub async fn open_uni(&self) -> Result<SendStream, ConnectionError> {
-        self.open_stream(Direction::Unidirectional)
-            .await
-            .map(|id| SendStream::new(self.clone(), id))
-    }
-
-    /// The next bidirectional stream that the peer opens.
-    pub async fn accept_bi(&self) -> Result<(SendStream, RecvStream), ConnectionError> {
-        self.accept_stream(Direction::Bidirectional)
-            .await
-            .map(|id| self.build_halves(id))
-    }
-
-    /// The next unidirectional stream that the peer opens.
-    pub async fn accept_uni(&self) -> Result<RecvStream, ConnectionError> {
-        self.accept_stream(Direction::Unidirectional)
-            .await
-            .map(|id| RecvStream::new(self.clone(), id))
-    }
-
     /// Queues an unreliable datagram in the default class. A full queue drops its oldest.
     pub fn send_datagram(&self, data: Bytes) -> Result<(), SendDatagramError> {
         self.update(|connection, _| {
@@ -336,7 +307,7 @@ impl Connection {
         })
     }
 
-    fn open_stream(
+    pub(crate) fn open_stream(
         &self,
         direction: Direction,
     ) -> impl Future<Output = Result<StreamId, ConnectionError>> {
@@ -350,7 +321,7 @@ impl Connection {
         })
     }
 
-    fn accept_stream(
+    pub(crate) fn accept_stream(
         &self,
         direction: Direction,
     ) -> impl Future<Output = Result<StreamId, ConnectionError>> {
@@ -390,13 +361,6 @@ impl Connection {
                 Poll::Ready(result)
             }
         })
-    }
-
-    fn build_halves(&self, id: StreamId) -> (SendStream, RecvStream) {
-        (
-            SendStream::new(self.clone(), id),
-            RecvStream::new(self.clone(), id),
-        )
     }
 }
 
