@@ -55,7 +55,7 @@ pub enum Request {
     /// The next message is a [`VehicleReport`](crate::status::VehicleReport).
     Report,
     /// The feed was timely at this [`uptime_ms`](crate::status::VehicleReport::uptime_ms) of the
-    /// agent `instance`. Only a gateway that has answered a report with a byte gets it.
+    /// agent `instance`.
     Heartbeat { instance: u32, uptime_ms: u64 },
     /// The agent has finished with the connection. The gateway closes it once it has also passed
     /// on everything that it received, which an earlier close by the agent would discard.

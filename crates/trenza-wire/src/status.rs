@@ -56,13 +56,11 @@ impl Status {
 pub struct AgentStatus {
     pub metrics_listen: Option<SocketAddr>,
     pub links: Vec<AgentLinkStatus>,
-    #[serde(default)]
     pub usage: MonthlyUsage,
     pub forwards: Vec<ForwardStatus>,
     pub upload_connection: Option<ConnectionStatus>,
     pub uploads: UploadStatus,
     pub spool: Option<SpoolStatus>,
-    #[serde(default)]
     pub realtime: RealtimeStatus,
     #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
@@ -83,19 +81,15 @@ pub struct GatewayStatus {
     pub metrics_listen: Option<SocketAddr>,
     pub draining: bool,
     /// The Unix time of this status.
-    #[serde(default)]
     pub time_ms: i64,
     /// This node and the others that it knows of.
-    #[serde(default)]
     pub nodes: Vec<NodeStatus>,
     /// The vehicles of all `nodes`, worst first.
     pub vehicles: Arc<[VehicleStatus]>,
     /// Times that a vehicle of this node fell silent since the node started.
     pub stall_count: u64,
-    #[serde(default)]
     pub realtime: RealtimeStatus,
     pub services: Vec<ServiceStatus>,
-    #[serde(default)]
     pub connectors: Vec<RemoteConnectorStatus>,
     pub uploads: UploadStatus,
     #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
@@ -155,7 +149,6 @@ pub struct LinkStatus {
     pub state: LinkState,
     pub backup: bool,
     /// Whether the link passes only packets below the 1,200 bytes that QUIC requires.
-    #[serde(default)]
     pub undersized: bool,
     pub remote: Option<SocketAddr>,
     pub rtt_ms: f64,
@@ -232,11 +225,9 @@ pub struct ForwardStatus {
     pub protocol: Protocol,
     pub listen: SocketAddr,
     pub class: ClassName,
-    #[serde(default)]
     pub session: SessionState,
     #[serde(default)]
     pub service_state: ServiceState,
-    #[serde(default)]
     pub resumable: ResumableStatus,
     #[serde(flatten)]
     pub connection: ConnectionStatus,
@@ -345,10 +336,8 @@ pub struct TransportStatus {
     pub connection_count: usize,
     pub handshake_count: u64,
     pub refusal_count: u64,
-    #[serde(default)]
     pub overload_packet_count: u64,
     /// Internal errors that closed one connection.
-    #[serde(default)]
     pub internal_error_count: u64,
     pub migration_count: u64,
     pub dropped_packet_count: u64,

@@ -182,7 +182,7 @@ impl Agent {
             sleep(HEARTBEAT_INTERVAL).await;
             let (feed, uptime_ms) = {
                 let sample = self.reporter.sample.borrow();
-                (sample.feed.clone(), sample.uptime_ms.unwrap_or(0))
+                (sample.feed.clone(), sample.uptime_ms)
             };
             let is_needed = feed.age_ms.is_some() || has_reported_feed.load(Relaxed);
             if !is_needed || feed.late || connection.is_stalled() {

@@ -12,7 +12,6 @@ mod page;
 mod page_faults;
 mod peers;
 mod random_faults;
-mod released_peers;
 
 use std::io::{Read, Write};
 use std::net::UdpSocket;

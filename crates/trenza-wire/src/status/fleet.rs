@@ -25,7 +25,7 @@ pub struct VehicleStatus {
     pub receive_bits_per_s: u64,
     pub send_bits_per_s: u64,
     pub links: Arc<[VehicleLinkStatus]>,
-    /// `None` for an agent of version 1.
+    /// `None` for a client that sends no reports, such as a program that uses the library.
     pub report: Option<Arc<VehicleReport>>,
     /// When the agent made the report.
     pub report_time_ms: Option<i64>,

@@ -37,9 +37,8 @@ pub struct VehicleReport {
     /// A random value for each agent process, whose reports `sequence` orders.
     pub instance: u32,
     pub sequence: u64,
-    /// The time since the agent's start. An agent that gives it also sends heartbeats.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub uptime_ms: Option<u64>,
+    /// The time since the agent's start.
+    pub uptime_ms: u64,
     pub feed: FeedStatus,
     /// The gateway moves them to [`VehicleStatus::links`](super::VehicleStatus::links).
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -150,9 +149,7 @@ impl VehicleReport {
         self.gateways.truncate(MAX_GATEWAY_COUNT);
         self.gateways.sort_unstable();
         self.gateways.dedup();
-        let times_ms = [&mut self.uptime_ms, &mut self.feed.age_ms]
-            .into_iter()
-            .flatten();
+        let times_ms = self.feed.age_ms.iter_mut().chain([&mut self.uptime_ms]);
         let stall_ages_ms = self.stalls.iter_mut().map(|stall| &mut stall.age_ms);
         (times_ms.chain(stall_ages_ms)).for_each(|time_ms| *time_ms = MAX_TIME_MS.min(*time_ms));
         self.feed.error.iter_mut().for_each(sanitize_text);

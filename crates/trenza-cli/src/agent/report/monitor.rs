@@ -176,7 +176,7 @@ impl Monitor {
             .zip(&mut self.links);
         let credentials = CredentialStatus::from(credentials);
         VehicleReport {
-            uptime_ms: Some(uptime.as_millis() as u64),
+            uptime_ms: uptime.as_millis() as u64,
             feed,
             warnings,
             links: links

@@ -143,20 +143,18 @@ impl LocalVehicle {
         };
         self.status.interruption_time_ms = row.interruption_time_ms;
         if previous.is_none_or(|previous| previous.sequence < known.sequence)
-            && let Some((time_ms, uptime_ms)) = row.report_time_ms.zip(known.uptime_ms)
+            && let Some(time_ms) = row.report_time_ms
         {
-            self.record_evidence(time_ms, uptime_ms, false);
+            self.record_evidence(time_ms, known.uptime_ms, false);
         }
     }
 
     fn record_report(&mut self, arrival_ms: i64, mut report: Box<VehicleReport>) {
         report.sanitize_values();
-        let time_ms = report.uptime_ms.map_or(arrival_ms, |uptime_ms| {
-            self.record_evidence(arrival_ms, uptime_ms, !report.feed.late)
-        });
+        let time_ms = self.record_evidence(arrival_ms, report.uptime_ms, !report.feed.late);
         let status = &mut self.status;
         if let Some(row) = self.previous_row.take() {
-            let restart_time_ms = time_ms - report.uptime_ms.unwrap_or(0).cast_signed();
+            let restart_time_ms = time_ms - report.uptime_ms.cast_signed();
             // A row is refreshed rarely while its feed is timely, and then lacks the last heartbeats.
             let has_heartbeats =
                 status.evidence_time_ms >= row.evidence_time_ms.max(row.report_time_ms);
@@ -202,7 +200,7 @@ fn find_feed_time(now_ms: i64, status: &VehicleStatus, evidence_time_ms: i64) ->
         let interruption_time_ms = status.interruption_time_ms.filter(|_| is_interrupted);
         return interruption_time_ms.or(Some(status.report_time_ms? - age_ms));
     }
-    let is_overdue = report.uptime_ms.is_some() && now_ms - evidence_time_ms > HEARTBEAT_TIMEOUT_MS;
+    let is_overdue = now_ms - evidence_time_ms > HEARTBEAT_TIMEOUT_MS;
     is_overdue.then_some(evidence_time_ms)
 }
 
@@ -286,7 +284,7 @@ fn classify_vehicle(
 mod tests {
     use super::*;
 
-    fn create_report(uptime_ms: Option<u64>) -> VehicleReport {
+    fn create_report(uptime_ms: u64) -> VehicleReport {
         let mut report = VehicleReport {
             uptime_ms,
             ..VehicleReport::default()
@@ -310,11 +308,11 @@ mod tests {
         ] {
             let row = VehicleStatus {
                 state,
-                report: Some(create_report(Some(60_000)).into()),
+                report: Some(create_report(60_000).into()),
                 report_time_ms: Some(100_000),
                 ..VehicleStatus::default()
             };
-            let (mut vehicle, mut report) = (LocalVehicle::default(), create_report(Some(100)));
+            let (mut vehicle, mut report) = (LocalVehicle::default(), create_report(100));
             report.instance = 1;
             vehicle.prepare_report(&report, || Some(row.into()));
             vehicle.record_report(105_000, report.into());
@@ -325,12 +323,12 @@ mod tests {
     #[test]
     fn the_first_report_to_a_node_is_dated_by_that_to_another() {
         let row = VehicleStatus {
-            report: Some(create_report(Some(0)).into()),
+            report: Some(create_report(0).into()),
             report_time_ms: Some(100_000),
             ..VehicleStatus::default()
         };
         for (uptime_ms, expected) in [(2000, true), (8900, false)] {
-            let report = create_report(Some(uptime_ms));
+            let report = create_report(uptime_ms);
             assert_eq!(is_feed_late(report, Some(row.clone()), 109_000), expected);
         }
     }
@@ -338,27 +336,22 @@ mod tests {
     #[test]
     fn a_report_that_returns_to_a_node_is_dated_by_those_to_another() {
         let mut vehicle = LocalVehicle::default();
-        vehicle.record_report(100_000, create_report(Some(0)).into());
-        let mut known = create_report(Some(60_000));
+        vehicle.record_report(100_000, create_report(0).into());
+        let mut known = create_report(60_000);
         known.sequence = 1;
         let row = VehicleStatus {
             report: Some(known.into()),
             report_time_ms: Some(160_000),
             ..VehicleStatus::default()
         };
-        let report = create_report(Some(61_000));
+        let report = create_report(61_000);
         vehicle.prepare_report(&report, || Some(row.into()));
         vehicle.record_report(166_000, report.into());
         assert!(find_feed_time(166_000, &vehicle.status, vehicle.evidence_time_ms).is_some());
     }
 
     #[test]
-    fn only_an_agent_that_reports_its_uptime_owes_heartbeats() {
-        for uptime_ms in [None, Some(0)] {
-            assert_eq!(
-                is_feed_late(create_report(uptime_ms), None, 114_000),
-                uptime_ms.is_some()
-            );
-        }
+    fn a_feed_without_heartbeats_is_late() {
+        assert!(is_feed_late(create_report(0), None, 114_000));
     }
 }

@@ -28,7 +28,7 @@ pub fn find_interruption(row: &VehicleStatus, restart_time_ms: i64) -> Option<i6
 /// Adds the stall from `start_ms` until the feed's first delivery to `report`, which was made at
 /// `report_time_ms`. It replaces the part that the agent has seen.
 pub fn add_restart_stall(report: &mut VehicleReport, report_time_ms: i64, start_ms: i64) {
-    let uptime_ms = report.uptime_ms.unwrap_or(0);
+    let uptime_ms = report.uptime_ms;
     let end_age_ms = match report.feed.resumption {
         Resumption::UptimeMs(delivery_ms) => uptime_ms.saturating_sub(delivery_ms),
         Resumption::Pending if report.feed.is_failing() => 0,
@@ -88,7 +88,7 @@ mod tests {
             (Resumption::Absent, &[], &[]),
         ] {
             let mut report = VehicleReport {
-                uptime_ms: Some(30_000),
+                uptime_ms: 30_000,
                 stall_count: stalls.len() as u64,
                 stalls: Vec::from_iter(stalls.iter().map(|(age_s, duration_s)| Stall {
                     age_ms: age_s * 1000,
