@@ -1,5 +1,7 @@
 //! The implementation of the `trenza` command.
 
+#![forbid(unsafe_code)]
+
 mod agent;
 mod cert;
 mod check;
@@ -18,5 +20,3 @@ mod status;
 mod store_command;
 
 pub use command::run_command_line;
-pub use trenza_linux::allocator;
-pub use trenza_testbed as testbed;

@@ -1,7 +1,7 @@
 //! The `trenza` command.
 
 #[global_allocator]
-static ALLOCATOR: trenza_cli::allocator::Allocator = trenza_cli::allocator::Allocator;
+static ALLOCATOR: trenza_linux::allocator::Allocator = trenza_linux::allocator::Allocator;
 
 fn main() -> std::process::ExitCode {
     trenza_cli::run_command_line()

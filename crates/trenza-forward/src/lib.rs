@@ -1,5 +1,6 @@
 //! TCP and UDP forwarding: the relays of both ends, and the connections to services.
 
+#![forbid(unsafe_code)]
 #![allow(
     missing_docs,
     reason = "only the programs of this workspace use the crate"

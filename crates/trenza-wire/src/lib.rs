@@ -1,5 +1,6 @@
 //! What Trenza's programs say to each other: requests, control messages and status.
 
+#![forbid(unsafe_code)]
 #![allow(
     missing_docs,
     reason = "only the programs of this workspace use the crate"

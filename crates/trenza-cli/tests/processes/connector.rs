@@ -18,7 +18,7 @@ mod upgrade_faults;
 use std::net::SocketAddr;
 
 use toml::{Table, toml};
-use trenza_cli::testbed::Testbed;
+use trenza_testbed::Testbed;
 
 use crate::operations::create_clean_testbed;
 

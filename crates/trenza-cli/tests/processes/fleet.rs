@@ -22,8 +22,8 @@ use rustix::process::Signal;
 use serde_json::Value;
 use toml::toml;
 use trenza::{Class, ClientConfig, Connection, CredentialFiles, Endpoint, RecvStream, SendStream};
-use trenza_cli::testbed::{Feed, FeedRate, LinkSpec, Node, Service, Testbed, TestbedConfig};
 use trenza_emulator::{Direction, LinkConfig};
+use trenza_testbed::{Feed, FeedRate, LinkSpec, Node, Service, Testbed, TestbedConfig};
 
 use crate::operations::*;
 use crate::support::{PROGRAM, set_outages, start_testbed};

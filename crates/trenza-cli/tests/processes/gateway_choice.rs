@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Connection, Node, Service, Testbed, wait_for};
+use trenza_testbed::{Connection, Node, Service, Testbed, wait_for};
 
 use self::filter::UplinkFilter;
 use crate::operations::*;

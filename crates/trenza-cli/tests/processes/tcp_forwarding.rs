@@ -15,7 +15,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 use socket2::SockRef;
 use toml::toml;
-use trenza_cli::testbed::{Connection, Service, Testbed, WAIT_TIMEOUT};
+use trenza_testbed::{Connection, Service, Testbed, WAIT_TIMEOUT};
 
 use crate::operations::*;
 

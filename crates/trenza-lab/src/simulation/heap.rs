@@ -3,7 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
-use trenza_cli::allocator::Allocator;
+use trenza_linux::allocator::Allocator;
 
 thread_local! {
     /// Bytes allocated minus bytes freed by this thread.

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 
 use toml::toml;
-use trenza_cli::testbed::{Service, Testbed, Upload};
+use trenza_testbed::{Service, Testbed, Upload};
 
 use super::gateway_faults::*;
 use crate::operations::*;

@@ -3,7 +3,7 @@
 use std::fs;
 
 use toml::toml;
-use trenza_cli::testbed::{Node, Service, Testbed};
+use trenza_testbed::{Node, Service, Testbed};
 
 use super::{create_connector_testbed, start_connector_testbed};
 use crate::operations::*;

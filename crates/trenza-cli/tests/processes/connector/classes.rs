@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::{Table, toml};
-use trenza_cli::testbed::Service;
+use trenza_testbed::Service;
 
 use super::gateway_faults::{WARM_UP_DURATION, create_cluster};
 use super::{add_forward, create_connector_testbed};

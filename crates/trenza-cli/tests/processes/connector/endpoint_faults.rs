@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Connection, Service, Testbed};
 use trenza_emulator::Direction;
+use trenza_testbed::{Connection, Service, Testbed};
 
 use super::start_connector_testbed;
 use crate::operations::*;

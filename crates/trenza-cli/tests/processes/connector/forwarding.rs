@@ -13,7 +13,7 @@ use trenza::resumable::CODE_PEER_UNREACHABLE;
 use trenza::{
     Class, ClientConfig, Connection, CredentialFiles, Endpoint, ReadError, RecvStream, SendStream,
 };
-use trenza_cli::testbed::{Node, Service, Testbed, WAIT_TIMEOUT};
+use trenza_testbed::{Node, Service, Testbed, WAIT_TIMEOUT};
 
 use super::{add_forward, create_connector_testbed, start_connector_testbed};
 use crate::operations::*;

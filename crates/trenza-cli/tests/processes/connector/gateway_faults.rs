@@ -8,10 +8,8 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use toml::Table;
-use trenza_cli::testbed::{
-    Feed, FeedEnd, FeedRate, LinkSpec, Service, Testbed, TestbedConfig, Upload,
-};
 use trenza_emulator::{Direction, LinkConfig};
+use trenza_testbed::{Feed, FeedEnd, FeedRate, LinkSpec, Service, Testbed, TestbedConfig, Upload};
 
 use super::{add_forward, start_connector_testbed};
 use crate::operations::*;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::SockRef;
-use trenza_cli::testbed::Service;
+use trenza_testbed::Service;
 
 use crate::operations::*;
 
@@ -33,7 +33,7 @@ fn a_connection_beyond_the_limit_is_reset_and_another_class_connects() {
     });
     let [forward, service] = addresses.unwrap();
     let listener = TcpListener::bind(service).unwrap();
-    let timeout = Some(trenza_cli::testbed::WAIT_TIMEOUT);
+    let timeout = Some(trenza_testbed::WAIT_TIMEOUT);
     SockRef::from(&listener).set_read_timeout(timeout).unwrap();
     let dial = || std::net::TcpStream::connect(forward).unwrap();
     let _connections = Vec::from_iter(

@@ -1,6 +1,6 @@
 //! A direct service that moves behind a connector.
 
-use trenza_cli::testbed::Service;
+use trenza_testbed::Service;
 
 use crate::operations::*;
 

@@ -5,8 +5,8 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
-use trenza_cli::testbed::Service;
 use trenza_emulator::Direction;
+use trenza_testbed::Service;
 
 use super::start_connector_testbed;
 use crate::operations::{assert_delivery, assert_read_reset, start_clean_testbed, wait_for_status};

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use toml::Table;
-use trenza_cli::testbed::Process;
+use trenza_testbed::Process;
 
 use super::gateway_faults::{kill_current_gateway, restart_gateways};
 use super::{add_forward, create_connector_testbed};

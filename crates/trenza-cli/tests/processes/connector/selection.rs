@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use rustix::process::Signal;
 use toml::toml;
-use trenza_cli::testbed::{Node, Service, Testbed};
+use trenza_testbed::{Node, Service, Testbed};
 
 use super::{add_forward, create_connector_testbed, start_connector_testbed};
 use crate::gateway_choice::{spawn_with_hosts_file, write_hosts_file};

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reqwest::Method;
 use serde_json::{Value, json};
-use trenza_cli::testbed::{Process, wait_for};
+use trenza_testbed::{Process, wait_for};
 
 pub struct Browser {
     client: reqwest::Client,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 use toml::toml;
-use trenza_cli::testbed::{Feed, FeedRate, Service};
 use trenza_emulator::Direction;
+use trenza_testbed::{Feed, FeedRate, Service};
 
 use super::measured_feed::{MeasuredFeed, Route};
 use super::random_faults::ALERT_STATES;

@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use trenza_cli::testbed::{Feed, FeedRate, Service, Testbed};
+use trenza_testbed::{Feed, FeedRate, Service, Testbed};
 
 use super::measured_feed::{MeasuredFeed, Route, Task};
 use crate::operations::*;
@@ -98,7 +98,7 @@ fn a_udp_feed_is_late_while_its_service_does_not_read() {
         let mut feed = MeasuredFeed::start(Route::new(true, has_connector), 1, |_| {});
         feed.service = None;
         let bind_socket = || Ok(std::net::UdpSocket::bind((feed.testbed.ip(), 30002)).ok());
-        let socket = trenza_cli::testbed::wait_for("a free port", bind_socket).unwrap();
+        let socket = trenza_testbed::wait_for("a free port", bind_socket).unwrap();
         wait_until("a delay of 5 s", || {
             get_status(&feed.testbed.agents[0])["realtime"]["age_ms"].as_f64() > Some(5000.0)
         });

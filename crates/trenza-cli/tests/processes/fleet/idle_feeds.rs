@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 use socket2::SockRef;
-use trenza_cli::testbed::{Service, Testbed};
 use trenza_emulator::LinkConfig;
+use trenza_testbed::{Service, Testbed};
 
 use crate::operations::*;
 

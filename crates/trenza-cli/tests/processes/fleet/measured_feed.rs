@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 use toml::toml;
-use trenza_cli::testbed::{LinkSpec, Service, Testbed, TestbedConfig, wait_for};
 use trenza_emulator::{Direction, LinkConfig};
+use trenza_testbed::{LinkSpec, Service, Testbed, TestbedConfig, wait_for};
 
 use crate::operations::*;
 use crate::support::PROGRAM;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use rustix::process::Signal;
 use serde_json::json;
 use toml::toml;
-use trenza_cli::testbed::{Feed, FeedRate, Service};
 use trenza_emulator::Direction;
+use trenza_testbed::{Feed, FeedRate, Service};
 
 use super::browser::Browser;
 use super::{create_cluster, find_vehicle, stop_node};

@@ -1,7 +1,7 @@
 //! The fleet page shows nothing as current that is not.
 
-use trenza_cli::testbed::{Feed, FeedRate, Service};
 use trenza_emulator::Direction;
+use trenza_testbed::{Feed, FeedRate, Service};
 
 use super::browser::Browser;
 use crate::operations::*;

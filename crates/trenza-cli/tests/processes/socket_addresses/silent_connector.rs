@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::os::unix::process::CommandExt;
 
 use rustix::process::Signal;
-use trenza_cli::testbed::Connection;
+use trenza_testbed::Connection;
 
 use super::*;
 
@@ -138,7 +138,7 @@ fn a_stream_on_the_second_connector_leaves_a_gateway_that_has_lost_it() {
         let mut testbed = start_testbed(2);
         let preferred = testbed.connect(0, Service::Records).unwrap().gateway_index;
         testbed.connectors[preferred].kill();
-        let connection = trenza_cli::testbed::wait_for("a stream on the other connector", || {
+        let connection = trenza_testbed::wait_for("a stream on the other connector", || {
             Ok(testbed.connect(0, Service::Records).ok())
         })
         .unwrap();

@@ -264,7 +264,7 @@ fn without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_abor
         } else {
             drop(program);
         }
-        let error = trenza_cli::testbed::wait_for("a reset", || Ok(relay.take_error()?));
+        let error = trenza_testbed::wait_for("a reset", || Ok(relay.take_error()?));
         (error.unwrap().kind(), read_to_end(&relay))
     });
     let expected = (ErrorKind::BrokenPipe, b"request".to_vec());

@@ -1,7 +1,7 @@
 //! A reload that changes how a forward reaches its service.
 
 use rustix::process::Signal;
-use trenza_cli::testbed::Service;
+use trenza_testbed::Service;
 
 use crate::operations::*;
 

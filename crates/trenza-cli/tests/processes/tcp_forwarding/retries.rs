@@ -5,8 +5,8 @@ use std::os::fd::AsRawFd;
 use std::thread::sleep;
 
 use socket2::TcpKeepalive;
-use trenza_cli::testbed::wait_for;
 use trenza_emulator::Direction;
+use trenza_testbed::wait_for;
 
 use super::aborts::{abort_socket, start_testbed};
 use super::closed_senders::{close_and_expire_socket, connect_from};

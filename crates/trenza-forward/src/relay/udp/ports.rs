@@ -27,7 +27,9 @@ pub use self::ownership::{PoolUsage, PortShortage};
 use self::pool::Pool;
 pub use self::pool::PortLease;
 use self::recorder::Recorder;
-use self::records::{RestoredPool, parse_records};
+use self::records::RestoredPool;
+// For its fuzz target.
+pub use self::records::parse_records;
 use self::table::{Table, build_name_prefix, list_shared_pools};
 use super::create_socket;
 use crate::relay::dialer::list_ephemeral_ports;

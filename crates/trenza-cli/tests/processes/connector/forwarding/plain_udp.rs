@@ -5,8 +5,8 @@ use std::net::UdpSocket;
 use rustix::process::Signal;
 use serde_json::json;
 use trenza::{LinkConfig, LinkSource};
-use trenza_cli::testbed::Testbed;
 use trenza_emulator::Direction;
+use trenza_testbed::Testbed;
 
 use super::*;
 use crate::udp_forwarding::{connect_as_vehicle, open_flow_stream, open_resumed_flow_stream};
