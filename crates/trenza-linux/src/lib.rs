@@ -2,6 +2,7 @@
 
 #![allow(
     missing_docs,
+    rustdoc::private_intra_doc_links,
     reason = "only the programs of this workspace use the crate"
 )]
 

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 #![allow(
     missing_docs,
+    rustdoc::private_intra_doc_links,
     reason = "only the programs of this workspace use the crate"
 )]
 
