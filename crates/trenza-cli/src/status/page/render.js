@@ -88,11 +88,12 @@ function listSections(vehicle, nowMs) {
   );
   const expiryTime = formatTime(reportMs + report.certificate_expires_in_s * 1000);
   const expiry = hasReason(vehicle, "refused") ? "Certificate refused" : `Certificate valid until ${expiryTime}`;
-  const start = formatAge(reportMs - report.uptime_ms);
+  // A row that an earlier release has saved has no uptime.
+  const start = report.uptime_ms === 0 ? "" : ` ${formatAge(reportMs - report.uptime_ms)}`;
   const months = Object.entries(report.usage).reverse();
   return [
     links,
-    [`Stalls: ${report.stall_count} since its agent started ${start}`, stalls],
+    [`Stalls: ${report.stall_count} since its agent started${start}`, stalls],
     ...months.map(([month, usage]) => [`Data in ${month}`, Object.entries(usage).map(describeUsage)]),
     ["Vehicle", [...facts, `Reported ${formatAge(reportMs)}`, expiry]],
   ];
