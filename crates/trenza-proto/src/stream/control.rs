@@ -181,7 +181,7 @@ impl Streams {
                 )
             }
             Control::StopSending(id) => {
-                let ReceiveState::Stopping { code } = get_stream(id)?.receive.state else {
+                let ReceiveState::Stopping { code, .. } = get_stream(id)?.receive.state else {
                     return None;
                 };
                 (StreamFrame::StopSending { id, code }, 0)

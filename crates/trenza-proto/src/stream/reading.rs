@@ -98,11 +98,34 @@ impl Streams {
         };
         match stream.receive.state {
             ReceiveState::Stopping { .. } | ReceiveState::Closed => {}
-            _ if stream.receive.is_size_known => self.discard_received(id, ReceiveState::Closed),
+            ReceiveState::Reset { .. } => self.discard_received(id, ReceiveState::Closed),
+            _ if stream.receive.is_complete() => self.discard_received(id, ReceiveState::Closed),
             _ => {
-                self.discard_received(id, ReceiveState::Stopping { code });
+                let is_acknowledged = false;
+                self.discard_received(
+                    id,
+                    ReceiveState::Stopping {
+                        code,
+                        is_acknowledged,
+                    },
+                );
                 self.controls.insert(Control::StopSending(id));
                 self.add_pending_reset(Control::StopSending(id));
+            }
+        }
+    }
+
+    pub(super) fn on_stop_acknowledged(&mut self, id: StreamId) {
+        let Some(half) = self.table.get_mut(id).map(|stream| &mut stream.receive) else {
+            return;
+        };
+        if let ReceiveState::Stopping {
+            is_acknowledged, ..
+        } = &mut half.state
+        {
+            *is_acknowledged = true;
+            if half.is_size_known {
+                self.discard_received(id, ReceiveState::Closed);
             }
         }
     }
@@ -126,6 +149,17 @@ impl Streams {
             _ => Accepted::Yes,
         };
         check_connection_limit(&self.receive_credit, self.reserve_unit_count, new_bytes)?;
+        // The sender would take the acknowledgment of discarded bytes for their delivery.
+        if matches!(
+            half.state,
+            ReceiveState::Stopping {
+                is_acknowledged: false,
+                ..
+            }
+        ) && (fin || half.is_size_known)
+        {
+            return Ok(Accepted::No);
+        }
         let exceeds_memory = self.budget.has_memory_pressure
             && new_bytes > 0
             && half.credit.used + new_bytes - half.credit.released > PRESSURE_STREAM_BYTES;

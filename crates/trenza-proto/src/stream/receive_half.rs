@@ -20,8 +20,9 @@ const THROTTLED_WINDOW: u64 = 16 << 10;
 pub(super) enum ReceiveState {
     /// "Recv", "Size Known" and "Data Recvd".
     Open,
-    /// The application stopped reading; data is discarded until the final size is known.
-    Stopping { code: u64 },
+    /// The application stopped reading; data is discarded until the final size is known. No packet
+    /// that could complete the stream is acknowledged before the peer has acknowledged the request.
+    Stopping { code: u64, is_acknowledged: bool },
     /// "Reset Recvd".
     Reset { code: u64 },
     /// "Data Read" and "Reset Read", or a stream that only this endpoint sends on.

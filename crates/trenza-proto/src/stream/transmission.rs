@@ -106,6 +106,10 @@ impl Streams {
                 self.remove_pending_reset(Control::Reset(id));
                 self.close_sender(id);
             }
+            SentStreamFrame::Control(control @ Control::StopSending(id), _) => {
+                self.remove_pending_reset(control);
+                self.on_stop_acknowledged(id);
+            }
             SentStreamFrame::Control(control, _) => self.remove_pending_reset(control),
         }
     }

@@ -102,8 +102,8 @@ impl SendStream {
     ///
     /// Fails as soon as the stream is stopped, expires or loses its connection, also before `finish`.
     ///
-    /// Success does not show that the peer has read the data. A peer that has stopped the stream
-    /// acknowledges what it discards, and its request to stop may be lost or arrive later.
+    /// Success does not show that the peer has read the data. Another QUIC implementation that has
+    /// stopped the stream acknowledges what it discards, and its request to stop may be lost.
     pub async fn finished(&self) -> Result<(), WriteError> {
         let attempt =
             |connection: &mut ConnectionRef, entry: &mut Entry| self.find_end(connection, entry);

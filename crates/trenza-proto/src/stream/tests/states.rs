@@ -167,6 +167,31 @@ fn stop_resets_the_sender_with_its_code() {
 }
 
 #[test]
+fn a_stopped_stream_is_not_completed_before_its_sender_has_the_request() {
+    for is_size_known in [false, true] {
+        let [mut client, mut server] = create_peers(&TransportConfig::default());
+        let id = client.open(Class::Standard);
+        (client.streams.write(Instant::ZERO, id, b"data")).unwrap();
+        client.flush_to(&mut server);
+        (client.streams.write(Instant::ZERO, id, &[0; 2000])).unwrap();
+        client.streams.finish(Instant::ZERO, id).unwrap();
+        let mut packets = client.send_all();
+        if is_size_known {
+            assert!(server.receive(&packets.pop().unwrap()));
+        }
+        server.streams.stop(id, 9);
+        let lost_packets = server.send_all();
+        assert!(!server.receive(packets.last().unwrap()));
+
+        lost_packets
+            .iter()
+            .for_each(|packet| server.declare_lost(packet));
+        exchange_until_idle(&mut client, &mut server);
+        assert_eq!(client.take_events(), [StreamEvent::Stopped(id, 9)]);
+    }
+}
+
+#[test]
 fn deadline_resets_only_an_unacknowledged_stream() {
     let [mut client, mut server] = create_peers(&TransportConfig::default());
     let deadline = Instant::ZERO + RTT;
