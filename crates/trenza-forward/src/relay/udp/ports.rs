@@ -4,6 +4,7 @@
 //! that used it. A flow is refused rather than given another vehicle's port. [`ownership`] has the
 //! rules, [`table`] shares them among the processes of a host, and [`recorder`] saves them.
 
+mod markers;
 mod ownership;
 mod pool;
 mod recorder;
@@ -22,6 +23,7 @@ use socket2::Socket;
 use tracing::warn;
 use trenza_linux::boot_id::read_boot_id;
 
+use self::markers::list_markers;
 use self::ownership::Owner;
 pub use self::ownership::{PoolUsage, PortShortage};
 use self::pool::Pool;
@@ -111,12 +113,23 @@ impl UdpSources {
             }
             Vec::new()
         });
-        for (key, restored) in parse_records(&content, &boot_id, read_time_s()) {
+        let markers = list_markers(state_directory);
+        let unsaved_pools = markers.iter().map(|marker| {
+            (
+                marker.key,
+                marker.build_pool(&list_ephemeral_ports(), read_time_s()),
+            )
+        });
+        let saved_pools = parse_records(&content, &boot_id, read_time_s());
+        for (key, restored) in saved_pools.into_iter().chain(unsaved_pools) {
             if let Err(error) = sources.restore_pool(key, restored) {
                 warn!(?key, %error, "cannot restore the owners of UDP source ports");
             }
         }
-        let (recorder, weak_sources) = (Recorder::new(path, boot_id), Arc::downgrade(&sources));
+        let (recorder, weak_sources) = (
+            Recorder::new(path, boot_id, markers),
+            Arc::downgrade(&sources),
+        );
         std::thread::spawn(move || recorder.run(&weak_sources, &claim_receiver));
         sources
     }

@@ -251,6 +251,11 @@ impl Allocator {
         ports.take(budget.min(NEXT_PORT_COUNT)).collect()
     }
 
+    /// Like [`Self::list_next_ports`], without its budget.
+    pub fn list_queued_ports(&self) -> Vec<u16> {
+        self.queue.iter().copied().take(NEXT_PORT_COUNT).collect()
+    }
+
     fn drain_queue<T>(
         &mut self,
         pool: &PoolView,

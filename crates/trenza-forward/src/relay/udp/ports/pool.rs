@@ -103,6 +103,11 @@ impl Pool {
         Ok(self.state.lock().unwrap().allocator.list_next_ports(&view))
     }
 
+    /// See [`Allocator::list_queued_ports`].
+    pub fn list_queued_ports(&self) -> Vec<u16> {
+        self.state.lock().unwrap().allocator.list_queued_ports()
+    }
+
     fn claim_port(
         self: &Arc<Self>,
         socket: &mut Socket,

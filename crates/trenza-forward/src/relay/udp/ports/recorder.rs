@@ -1,9 +1,10 @@
 //! Copies the host's tables to the state directory, for a reboot. No flow waits for it.
 //!
 //! Invariant: after each pass, the file has every owned port of this process's services, whichever
-//! process of the host has claimed it, and the ports that this process will take next.
+//! process of the host has claimed it, and the ports that this process will take next. If that
+//! fails, [`markers`](super::markers) cover them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Weak;
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 use tracing::warn;
 use trenza_linux::state_file::replace_file;
 
+use super::markers::{Marker, replace_markers};
 use super::ownership::{Entry, Owner};
 use super::pool::Pool;
 use super::records::Record;
@@ -34,6 +36,7 @@ pub struct Recorder {
     file: Option<fs_err::File>,
     line_count: usize,
     pools: HashMap<PoolKey, SavedPool>,
+    markers: HashSet<Marker>,
 }
 
 #[derive(Default)]
@@ -44,13 +47,14 @@ struct SavedPool {
 }
 
 impl Recorder {
-    pub fn new(path: PathBuf, boot_id: String) -> Self {
+    pub fn new(path: PathBuf, boot_id: String, markers: HashSet<Marker>) -> Self {
         Self {
             path,
             boot_id,
             file: None,
             line_count: 0,
             pools: HashMap::new(),
+            markers,
         }
     }
 
@@ -71,6 +75,8 @@ impl Recorder {
                 warn!(error, "cannot save the owners of UDP source ports");
             }
             has_failed = error.is_some();
+            // The status already reports the failure of the disk.
+            let _ = self.update_markers(&sources, has_failed);
             let start_time = None;
             *sources.save_state.lock().unwrap() = SaveState { start_time, error };
             std::thread::sleep(if has_failed {
@@ -79,6 +85,26 @@ impl Recorder {
                 MIN_PASS_INTERVAL
             });
         }
+    }
+
+    fn update_markers(&mut self, sources: &UdpSources, has_failed: bool) -> io::Result<()> {
+        let (mut markers, now_s) = (HashSet::new(), read_time_s());
+        for pool in sources.list_pools().iter().filter(|_| has_failed) {
+            let (table_id, entries) = (
+                pool.table.read_or_create_id()?,
+                pool.table.read_entries(0..=u16::MAX)?,
+            );
+            let owned = entries
+                .into_iter()
+                .filter(|(_, entry)| !entry.is_free(now_s));
+            let ports = owned.map(|(port, _)| port).chain(pool.list_queued_ports());
+            markers.extend(ports.map(|port| Marker::for_port(pool.key, table_id, port)));
+        }
+        if let Some(directory) = self.path.parent().filter(|_| markers != self.markers) {
+            replace_markers(directory, &self.markers, &markers)?;
+            self.markers = markers;
+        }
+        Ok(())
     }
 
     fn save_changes(&mut self, sources: &UdpSources) -> io::Result<()> {
