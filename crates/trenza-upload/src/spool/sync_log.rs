@@ -10,6 +10,7 @@ mod records;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod unverified;
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
@@ -27,6 +28,7 @@ use self::log_file::{LOG_NAME, Line, LogFile, TEMPORARY_LOG_NAME, read_log};
 pub use self::records::Integrity;
 use self::records::{FileRecord, LoggedFile, Marks};
 use self::summary::{MarkState, Summary};
+use self::unverified::UnverifiedVersions;
 use super::directory::{Directory, FileState, Listing};
 use super::power_cycle::PowerCycleId;
 use super::recovery::{list_removed_files, restore_removed_files};
@@ -49,6 +51,7 @@ pub struct SyncLog {
     complete_files: HashMap<String, Box<LoggedFile>>,
     /// The names of the files that [`process_pending_checksums`] has yet to read.
     pending_checksums: HashSet<String>,
+    unverified_versions: UnverifiedVersions,
     marks: Marks,
     has_unlogged_marks: bool,
     failed_sync_count: usize,
@@ -86,29 +89,48 @@ impl SyncLog {
                     && summarized_marks != Some(MarkState::Unlogged)
             }
         };
-        let content = content.unwrap_or_default();
+        let mut content = content.unwrap_or_default();
+        (content.complete_files).retain(|_, record| has_all_marks || !record.awaits_checksum);
+        let mut unverified_versions = UnverifiedVersions::default();
+        for record in content.complete_files.values_mut() {
+            if let Some(checksum) = &mut record.checksum {
+                checksum.is_verified &= has_all_marks;
+                if !checksum.is_verified {
+                    unverified_versions.insert_version(record);
+                }
+            }
+        }
         let withdrawn_files = select_removed_files(content.withdrawn_files, &directory)?;
         let (mut complete_files, mut marks) = (HashMap::new(), Marks::default());
-        let mut pending_checksums = HashSet::new();
+        let (mut pending_checksums, mut checked_names) = (HashSet::new(), HashSet::new());
         for (name, state) in list_all_files(&directory)? {
             let file = FileRecord::new(name, state);
             let record = content.complete_files.get(&file.name);
             match state.filter(|state| record.is_some_and(|record| record.describes(state))) {
                 Some(state) => {
-                    let mut checksum = record.and_then(|record| record.checksum);
-                    if let Some(checksum) = &mut checksum {
-                        checksum.is_verified &= has_all_marks;
-                    }
+                    let checksum = record.and_then(|record| record.checksum);
+                    let awaits_checksum = record.is_some_and(|record| record.awaits_checksum);
                     if checksum.is_none_or(|checksum| !checksum.is_verified) {
                         pending_checksums.insert(file.name.clone());
                     }
-                    complete_files.insert(file.name, Box::new(LoggedFile { state, checksum }));
+                    let logged_file = LoggedFile {
+                        state,
+                        checksum,
+                        awaits_checksum,
+                    };
+                    complete_files.insert(file.name, Box::new(logged_file));
                 }
                 None if content.marks.matches(&file) => marks.insert(file),
                 None if !has_all_marks && !withdrawn_files.contains(&file) => marks.insert(file),
+                None if checked_names.insert(file.name.clone())
+                    && unverified_versions.check_for_overwrite(&directory, &file) =>
+                {
+                    marks.insert(file)
+                }
                 None => {}
             }
         }
+        unverified_versions.retain_versions(|name| complete_files.contains_key(name));
         if has_all_marks {
             marks.keep_absent_files(&content.marks);
         }
@@ -118,6 +140,7 @@ impl SyncLog {
             cycle_id,
             complete_files,
             pending_checksums,
+            unverified_versions,
             has_unlogged_marks: !marks.is_empty(),
             marks,
             failed_sync_count: 0,
@@ -173,6 +196,20 @@ impl SyncLog {
         self.withdraw_records(self.find_changed_files(names));
     }
 
+    /// Marks the file at `name`, which has no record, if it continues an overwritten version.
+    fn mark_overwritten_file(&mut self, name: &str) {
+        if self.unverified_versions.is_empty() || self.complete_files.contains_key(name) {
+            return;
+        }
+        let state = self.directory.read_state(name);
+        let file = FileRecord::new(name, state);
+        if let Some(state) = state.filter(|_| !self.marks.matches(&file))
+            && (self.unverified_versions).check_for_overwrite(&self.directory, &file)
+        {
+            self.mark_file(name, state);
+        }
+    }
+
     /// Whether `name` is logged in another state than `state`, and so needs [`Self::sync_files`] even
     /// while its upload waits for coverage.
     pub fn has_other_version(&self, name: &OsStr, state: Option<FileState>) -> bool {
@@ -194,6 +231,9 @@ impl SyncLog {
     /// Syncs the files that have no record, and logs those that no process is writing.
     pub fn sync_files(&mut self, names: impl IntoIterator<Item: AsRef<OsStr>> + Clone) {
         self.withdraw_changed_files(names.clone());
+        for name in names.clone() {
+            self.mark_overwritten_file(&name.as_ref().to_string_lossy());
+        }
         let mut names = names.into_iter();
         loop {
             let files = (names.by_ref()).filter_map(|name| self.read_unlogged_file(name.as_ref()));
@@ -270,6 +310,10 @@ impl SyncLog {
             Some((FileRecord::new(name, Some(state)), Integrity::Withdrawn))
         };
         let lines: Vec<_> = names.into_iter().filter_map(withdraw).collect();
+        // The mark comes first, because a restart would find no record to compare the file with.
+        for (record, _) in &lines {
+            self.mark_overwritten_file(&record.name);
+        }
         if !lines.is_empty() {
             let _ = self.append(&lines);
         }
@@ -305,7 +349,12 @@ impl SyncLog {
                 if checksum.is_none() {
                     self.pending_checksums.insert(name.clone());
                 }
-                let file = Box::new(LoggedFile { state, checksum });
+                let awaits_checksum = checksum.is_none();
+                let file = Box::new(LoggedFile {
+                    state,
+                    checksum,
+                    awaits_checksum,
+                });
                 lines.push((
                     FileRecord::from_logged_file(&name, &file),
                     Integrity::Complete,

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::StreamExt;
 use rustix::fs::inotify::WatchFlags;
+use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tracing::{debug, info, warn};
@@ -56,6 +57,8 @@ pub struct Uploader {
     /// Locked during syncs, so only on blocking threads.
     sync_log: Arc<Mutex<SyncLog>>,
     pub retention: Arc<Retention>,
+    /// Signals files that may await their checksums.
+    new_records: Notify,
     has_log_error: AtomicBool,
     /// Whether a file of several parts without a recent failure has found no slot since the last scan.
     is_large_file_waiting: AtomicBool,
@@ -93,6 +96,7 @@ impl Uploader {
             entries: Arc::default(),
             next_scan_time: Arc::new(Mutex::new(Instant::now())),
             sync_log,
+            new_records: Notify::new(),
             has_log_error: AtomicBool::new(false),
             is_large_file_waiting: AtomicBool::new(false),
             is_untried_file_waiting: AtomicBool::new(false),
@@ -109,6 +113,7 @@ impl Uploader {
             Watcher::spawn(&path, close_events, move |mut names| {
                 names.retain(|name| !close_handler.settings.temporary_names.contains(name));
                 close_handler.sync_log.lock().unwrap().sync_files(&names);
+                close_handler.new_records.notify_one();
             })?,
             Watcher::spawn(&path, WatchFlags::MODIFY, move |names| {
                 (write_handler.sync_log.lock().unwrap()).withdraw_changed_files(names);
@@ -169,7 +174,8 @@ impl Uploader {
         loop {
             let log = Arc::clone(&self.sync_log);
             let _ = spawn_blocking(move || process_pending_checksums(&log)).await;
-            sleep(SCAN_INTERVAL).await;
+            // A power loss before its checksum marks a large file.
+            let _ = tokio::time::timeout(SCAN_INTERVAL, self.new_records.notified()).await;
         }
     }
 

@@ -1,6 +1,7 @@
 //! Finds a logged file whose overwritten data has reached the disk without its new mtime.
 //!
-//! Invariant: after a possible power loss, a file with a checksum is compared with it before its upload.
+//! Invariant: after a possible power loss, a file with a checksum is compared with it before its upload,
+//! whatever name it has by then. A file whose checksum was still to be computed is marked.
 //! Only small files are read while the log is locked, so that a recording delays no other file's record.
 
 use std::sync::Mutex;
@@ -18,16 +19,22 @@ pub const MAX_INLINE_SIZE: u64 = 1 << 20;
 /// Part of the stored format.
 #[derive(Clone, Copy, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct Checksum {
-    crc32: u32,
+    pub(super) crc32: u32,
     /// Whether the content has been read in the log's power cycle.
     pub is_verified: bool,
 }
 
 impl Checksum {
     pub fn compute(source: &SourceFile) -> Result<Self, UploadError> {
+        Self::compute_prefix(source, source.fingerprint.size)
+    }
+
+    /// Covers the whole of a file that is shorter than `length`.
+    pub(super) fn compute_prefix(source: &SourceFile, length: u64) -> Result<Self, UploadError> {
         let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
-        while offset < source.fingerprint.size {
-            let chunk = source.read_chunk_blocking(offset)?;
+        while offset < length.min(source.fingerprint.size) {
+            let mut chunk = source.read_chunk_blocking(offset)?;
+            chunk.truncate((length - offset).try_into().unwrap_or(usize::MAX));
             hasher.update(&chunk);
             offset += chunk.len() as u64;
         }
@@ -83,6 +90,8 @@ impl SyncLog {
         else {
             return;
         };
+        self.unverified_versions.remove_version(name);
+        let was_awaited = std::mem::take(&mut file.awaits_checksum);
         match file.checksum.replace(checksum) {
             // A match is not worth a flush. A restart may repeat the comparison.
             Some(previous) if previous.crc32 == checksum.crc32 => {}
@@ -91,7 +100,7 @@ impl SyncLog {
                 self.mark_file(name, state);
             }
             // Thousands of small files in the log of an earlier release share one rewrite.
-            None if state.fingerprint.size <= MAX_INLINE_SIZE => self.file = None,
+            None if state.fingerprint.size <= MAX_INLINE_SIZE && !was_awaited => self.file = None,
             None => {
                 let record = FileRecord::from_logged_file(name, file);
                 let _ = self.append(&[(record, Integrity::Complete)]);

@@ -13,6 +13,8 @@ use crate::spool::directory::{BirthTime, FileState};
 pub struct LoggedFile {
     pub state: FileState,
     pub checksum: Option<Checksum>,
+    /// See [`FileRecord::awaits_checksum`].
+    pub awaits_checksum: bool,
 }
 
 /// One version of a file. Part of the stored format.
@@ -21,13 +23,16 @@ pub struct FileRecord {
     pub name: String,
     /// `None` if `stat` failed.
     #[serde(flatten)]
-    fingerprint: Option<Fingerprint>,
+    pub fingerprint: Option<Fingerprint>,
     /// Also `None` in the logs of earlier releases.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    created: Option<BirthTime>,
+    pub created: Option<BirthTime>,
     /// Only in the record of a complete file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checksum: Option<Checksum>,
+    /// Such a record does not outlast a power cycle. Those of earlier releases do, without a checksum.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_checksum: bool,
 }
 
 impl FileRecord {
@@ -37,12 +42,14 @@ impl FileRecord {
             fingerprint: state.map(|state| state.fingerprint),
             created: state.and_then(|state| state.birth_time),
             checksum: None,
+            awaits_checksum: false,
         }
     }
 
     pub fn from_logged_file(name: &str, file: &LoggedFile) -> Self {
         Self {
             checksum: file.checksum,
+            awaits_checksum: file.awaits_checksum,
             ..Self::new(name, Some(file.state))
         }
     }

@@ -186,6 +186,7 @@ fn records_of_removed_files_do_not_accumulate() {
             log.complete_files.insert(
                 index.to_string(),
                 Box::new(LoggedFile {
+                    awaits_checksum: false,
                     state,
                     checksum: None,
                 }),
@@ -295,7 +296,6 @@ fn an_overwritten_file_is_marked_even_after_a_restart_before_its_verification() 
 }
 
 #[test]
-#[should_panic(expected = "the overwritten file has no mark")]
 fn an_overwritten_file_that_is_renamed_before_its_verification_is_marked() {
     let fixture = overwrite_logged_file(1, 1);
     let mut log = fixture.open_log();
@@ -307,7 +307,6 @@ fn an_overwritten_file_that_is_renamed_before_its_verification_is_marked() {
 }
 
 #[test]
-#[should_panic(expected = "the overwritten file has no mark")]
 fn a_large_file_that_is_overwritten_before_its_checksum_is_marked() {
     let fixture = Fixture::create();
     fs::write(fixture.join("file"), vec![0; MAX_INLINE_SIZE as usize + 1]).unwrap();
@@ -318,4 +317,32 @@ fn a_large_file_that_is_overwritten_before_its_checksum_is_marked() {
         is_marked(&mut fixture.open_log(), "file"),
         "the overwritten file has no mark"
     );
+}
+
+#[test]
+fn a_file_that_changes_before_its_verification_is_marked_only_if_it_was_overwritten() {
+    for case in 0..16 {
+        let [first_byte, is_renamed, is_appended, is_restarted] =
+            [0, 1, 2, 3].map(|bit| case >> bit & 1 == 1);
+        let fixture = overwrite_logged_file(MAX_INLINE_SIZE + 1, first_byte.into());
+        let mut log = fixture.open_log();
+        let name = if is_renamed { "renamed" } else { "file" };
+        fs::rename(fixture.join("file"), fixture.join(name)).unwrap();
+        if is_appended {
+            fixture.append_to_file(name);
+        } else if !is_renamed && is_restarted {
+            // Nothing has changed, so the file awaits `verify_checksum`.
+            continue;
+        }
+        fs::set_permissions(fixture.join(name), fs::Permissions::from_mode(0o600)).unwrap();
+        if is_restarted {
+            log = fixture.open_log();
+        }
+        assert_eq!(is_marked(&mut log, name), first_byte, "case {case}");
+        assert_eq!(
+            is_marked(&mut fixture.open_log(), name),
+            first_byte,
+            "case {case}"
+        );
+    }
 }
