@@ -43,6 +43,9 @@ use crate::source::{SourceFile, get_change_time};
 /// The retained files take at most the free bytes and the free inodes divided by this. They thus
 /// shrink to nothing as a producer fills the disk.
 const FREE_SPACE_DIVISOR: u64 = 4;
+/// The divisor of the bytes where a lease shows every open writer. The agent cannot see the failure
+/// of a producer that reserves space in one call, so nearly all of it must stay free.
+const LEASED_FREE_BYTES_DIVISOR: u64 = 64;
 /// The retention of a file whose writers cannot be ruled out. Only a lack of space ends it.
 const UNLIMITED_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
 /// Bounds the memory of the schedule.
@@ -237,8 +240,12 @@ impl Retention {
             });
         let free_inode_count =
             (status.filter(|status| status.f_files > 0)).map_or(u64::MAX, |status| status.f_favail);
+        let divisor = match self.spool.hides_mappings() {
+            true => FREE_SPACE_DIVISOR,
+            false => LEASED_FREE_BYTES_DIVISOR,
+        };
         Space {
-            byte_count: free_bytes / FREE_SPACE_DIVISOR,
+            byte_count: free_bytes / divisor,
             file_count: MAX_FILE_COUNT.min(free_inode_count / FREE_SPACE_DIVISOR),
         }
     }
@@ -285,12 +292,14 @@ impl Retention {
         let Some(mut file) = self.files.lock().begin_check(id) else {
             return;
         };
-        let outcome = self.run_check(id, &mut file).await.unwrap_or_else(|error| {
+        let mut has_read = false;
+        let result = self.run_check(id, &mut file, &mut has_read).await;
+        let outcome = result.unwrap_or_else(|error| {
             if !std::mem::replace(&mut file.has_logged_error, true) {
                 let (file, error) = (&file.name.original_name, format!("{error:#}"));
                 warn!(?file, error, "file stays in {SENT_DIRECTORY}");
             }
-            Outcome::Failed
+            Outcome::Failed { has_read }
         });
         (self.files.lock()).end_check(id, file, outcome, Instant::now());
     }
@@ -299,11 +308,13 @@ impl Retention {
         self: &Arc<Self>,
         id: FileId,
         file: &mut RetainedFile,
+        has_read: &mut bool,
     ) -> Result<Outcome, UploadError> {
         let (spool, name) = (Arc::clone(&self.spool), file.name.clone());
         let Some((entry, source)) = spawn_blocking(move || open_file(&spool, &name)).await?? else {
             return Ok(Outcome::Gone);
         };
+        *has_read = source.is_ok();
         let verify_file = async {
             let mut source = source?;
             source.verify_finished_content(&file.name.sha256).await?;

@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 /// Delay before a file is checked again after an error.
 pub const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The delay doubles up to this value with each failed check that has read the file.
+pub const MAX_RETRY_DELAY: Duration = Duration::from_secs(3600);
 
 /// Increases with each file that enters a [`Schedule`].
 pub type FileId = u64;
@@ -53,7 +55,9 @@ pub enum Outcome {
     /// The file is no longer in the directory.
     Gone,
     /// The check or its action has failed, and the file stays.
-    Failed,
+    Failed {
+        has_read: bool,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,6 +77,8 @@ struct Entry<T> {
     expiry: Instant,
     is_over_budget: bool,
     phase: Phase,
+    /// Follows the next failed check that reads the file.
+    read_retry_delay: Duration,
 }
 
 impl<T> Entry<T> {
@@ -104,6 +110,7 @@ impl<T: Clone> Schedule<T> {
             expiry,
             is_over_budget: budget.subtract_file(byte_count).is_none(),
             phase: Phase::Unverified,
+            read_retry_delay: RETRY_DELAY,
         };
         self.next_id += 1;
         self.entries.insert(self.next_id, Box::new(entry));
@@ -154,16 +161,22 @@ impl<T: Clone> Schedule<T> {
 
     /// `file` replaces the description that [`Self::begin_check`] has returned.
     pub fn end_check(&mut self, id: FileId, file: T, outcome: Outcome, now: Instant) {
-        let phase = match outcome {
+        let Some(entry) = self.entries.get_mut(&id) else {
+            return;
+        };
+        entry.file = file;
+        entry.phase = match outcome {
             Outcome::Gone => return drop(self.entries.remove(&id)),
             Outcome::Kept => Phase::Verified,
-            Outcome::Failed => Phase::Failed {
+            Outcome::Failed { has_read: false } => Phase::Failed {
                 retry_time: now + RETRY_DELAY,
             },
+            Outcome::Failed { has_read: true } => {
+                let retry_time = now + entry.read_retry_delay;
+                entry.read_retry_delay = MAX_RETRY_DELAY.min(2 * entry.read_retry_delay);
+                Phase::Failed { retry_time }
+            }
         };
-        if let Some(entry) = self.entries.get_mut(&id) {
-            (entry.file, entry.phase) = (file, phase);
-        }
     }
 
     /// Up to `max_count` verified files that follow `previous_id`.

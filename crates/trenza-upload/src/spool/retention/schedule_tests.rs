@@ -7,7 +7,9 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
-use super::schedule::{Action, FileId, Finding, Outcome, RETRY_DELAY, Schedule, Space};
+use super::schedule::{
+    Action, FileId, Finding, MAX_RETRY_DELAY, Outcome, RETRY_DELAY, Schedule, Space,
+};
 
 const RETENTION: Duration = Duration::from_secs(300);
 const UNLIMITED_BUDGET: Space = Space {
@@ -188,7 +190,7 @@ impl Model {
         let may_be_deleted = file.expiry <= self.now || file.may_be_evicted || has_other_link;
         assert!(action != Action::Delete || may_be_deleted);
         let outcome = match action {
-            _ if has_error => Outcome::Failed,
+            _ if has_error => Outcome::Failed { has_read: false },
             Action::Keep => Outcome::Kept,
             Action::Delete | Action::UploadAgain => {
                 self.files.remove(&key);
@@ -270,4 +272,20 @@ fn a_file_above_the_budget_displaces_no_smaller_one() {
     let mut model = Model::run_events(vec![save_file(6), save_file(6), save_file(11), budget]);
     model.complete_checks(Duration::ZERO);
     assert_eq!(Vec::from_iter(model.files.into_keys()), [2]);
+}
+
+#[test]
+fn a_file_that_cannot_be_deleted_is_read_about_once_an_hour() {
+    let (start, mut schedule, mut check_times) = (Instant::now(), Schedule::new(), Vec::new());
+    let id = schedule.insert((), 1, start, Space::default());
+    for now in (0..86_400).map(|time_s| start + Duration::from_secs(time_s)) {
+        if schedule.list_pending_checks(now, 1) == [id] {
+            schedule.begin_check(id).unwrap();
+            schedule.end_check(id, (), Outcome::Failed { has_read: true }, now);
+            check_times.push(now);
+        }
+    }
+    let delays = Vec::from_iter(check_times.windows(2).map(|pair| pair[1] - pair[0]));
+    assert_eq!((delays[0], delays[9]), (RETRY_DELAY, MAX_RETRY_DELAY));
+    assert!(delays.is_sorted() && delays.len() < 24 + 9);
 }
