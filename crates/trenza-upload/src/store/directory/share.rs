@@ -1,7 +1,8 @@
 //! Keeps one vehicle from filling the store (journal/one-vehicle-filled-the-store.md).
 //!
 //! Invariant: a file is admitted only if its vehicle's earlier bytes and inodes are no more than
-//! those that stay free, and its bytes with that file are at most [`MAX_HELD_RATIO`] times as many.
+//! those that stay free, and if it leaves the other vehicles a reserve: the vehicle's bytes with
+//! that file divided by [`MAX_HELD_RATIO`], up to [`MAX_RESERVE_BYTES`].
 
 use std::collections::HashMap;
 use std::fs;
@@ -22,8 +23,10 @@ use crate::store::{Upload, WORK_PREFIX};
 
 /// A refusal also applies for this long to larger files, so that their retries list no directory.
 const REFUSAL_DURATION: Duration = Duration::from_secs(1);
-/// The largest file takes three quarters of the free space.
+/// In a small store, the largest file takes three quarters of the free space.
 const MAX_HELD_RATIO: u64 = 3;
+/// Room for reports. A larger reserve would refuse a recording that fits, and no removal would help.
+const MAX_RESERVE_BYTES: u64 = 48 << 20;
 /// A vehicle with at most this many files is never refused for its inodes.
 const MIN_FILE_ALLOWANCE: u64 = 64;
 
@@ -132,8 +135,8 @@ impl ShareState {
             inodes: free.inodes.midpoint(held.inodes),
         });
         let remaining_bytes = (free.bytes + reclaimable_bytes).saturating_sub(size + pending_bytes);
-        let is_within_share = held_bytes.max((held_bytes + size).div_ceil(MAX_HELD_RATIO))
-            <= remaining_bytes
+        let reserve = MAX_RESERVE_BYTES.min((held_bytes + size).div_ceil(MAX_HELD_RATIO));
+        let is_within_share = held_bytes.max(reserve) <= remaining_bytes
             && held.inodes <= free.inodes.max(MIN_FILE_ALLOWANCE);
         if !is_within_share {
             self.refusal = Some((Instant::now(), size));

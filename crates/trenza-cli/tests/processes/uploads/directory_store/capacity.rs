@@ -138,3 +138,14 @@ fn files_that_wait_for_space_give_their_slots_to_one_that_fits() {
     });
     assert!(is_saved);
 }
+
+#[test]
+fn a_vehicles_only_file_is_saved_if_it_leaves_room_for_reports() {
+    let mut testbed = create_clean_testbed(1, 2, 1000);
+    start_with_small_store(&mut testbed, 272, "true");
+    testbed.agents[1].start().unwrap();
+    for (vehicle_index, size_mib) in [(0, 215), (1, 20)] {
+        let mut upload = Upload::start(&testbed, vehicle_index, "file", size_mib * MIB).unwrap();
+        assert!(upload.process.wait_for_exit().unwrap().success());
+    }
+}
