@@ -17,7 +17,7 @@ use trenza_wire::status::{NodeStatus, UploadStatus};
 
 use super::name::validate_file;
 use super::sender_check::{SenderCheck, confirm_vehicle, wait_for_other_sender};
-use super::store::{Store, StoreClaims, StoreLocation};
+use super::store::{Store, StoreClaims, StoreLocation, record_state_origin};
 use super::transfer::{Progress, Transfer};
 use super::{Manifest, Reply, UploadCounters, compute_buffer_cost};
 use crate::error::SaveError;
@@ -45,6 +45,7 @@ impl UploadReceiver {
         state_directory: &Path,
         claims: &Arc<StoreClaims>,
     ) -> Self {
+        record_state_origin(state_directory);
         let store = location.map(|location| {
             Store::open(location, state_directory, claims)
                 .map_err(|error| format!("upload_store is unusable: {error:#}"))

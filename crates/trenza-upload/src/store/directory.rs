@@ -17,6 +17,7 @@ mod root;
 mod root_directory;
 mod share;
 mod space;
+pub mod state_origin;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};

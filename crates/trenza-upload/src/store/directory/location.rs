@@ -5,9 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use super::METADATA_DIRECTORY;
 use super::hidden_store::lacks_marked_mount;
+use super::id_file::ID_FILE_PATH;
 use super::root_directory::RootDirectory;
+use super::state_origin::is_from_earlier_release;
+use super::{METADATA_DIRECTORY, ignore_not_found};
 use crate::mount_table::{FSTAB_PATH, MountTable, read_listed_mount_points};
 
 /// Fails if `/etc/fstab` lists a file system at `path` or above it that is not mounted.
@@ -67,7 +69,20 @@ pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirec
         "it has directories but no {METADATA_DIRECTORY}, like an unfinished restore: run `trenza \
          store adopt` once it is complete; or, to begin a new store, run `trenza store init`"
     );
+    // In this order, because another node that begins the store creates its ID file first.
+    ensure!(
+        !has_metadata_directory(&root)?
+            || root.join(ID_FILE_PATH).try_exists()?
+            || is_from_earlier_release(state_directory),
+        "it has metadata but no {ID_FILE_PATH}, like an unfinished restore: run `trenza store \
+         adopt` once it is complete; or, if gateways of an earlier release use it, upgrade one of them"
+    );
     Ok(root)
+}
+
+fn has_metadata_directory(root: &RootDirectory) -> io::Result<bool> {
+    let entries = ignore_not_found(root.join(METADATA_DIRECTORY).read_dir())?;
+    Ok((entries.into_iter().flatten().flatten()).any(|entry| entry.path().is_dir()))
 }
 
 /// Ignores the directories that file systems create, such as `.snapshot`.

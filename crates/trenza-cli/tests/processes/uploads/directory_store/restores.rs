@@ -210,16 +210,23 @@ fn a_new_gateway_begins_no_store_on_a_disk_with_a_vehicles_directory() {
     assert_upload_saved(&start_during_restore("lost+found"), "report");
 }
 
-/// A store of release 6558d14 has the same entries.
+/// A store of an earlier release has the same entries.
 #[test]
-#[should_panic(expected = "a receipt during the restore")]
-fn known_issue_a_new_gateway_begins_no_store_in_restored_metadata_without_an_id_file() {
-    let testbed = start_during_restore(".trenza/v1/ambulance-001");
-    let output = create_send_command(&testbed, "report", b"1").output();
-    assert!(
-        !output.unwrap().status.success(),
-        "a receipt during the restore"
-    );
+fn a_new_gateway_begins_no_store_in_restored_metadata_without_an_id_file() {
+    for path in [".trenza/v1/ambulance-001", ".trenza/gateways/00"] {
+        assert_upload_refused(&start_during_restore(path), "unfinished restore");
+    }
+}
+
+#[test]
+fn a_new_gateway_refuses_restored_metadata_after_its_restart_too() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    run_shell(&testbed, "mkdir -p uploads/.trenza/v1");
+    testbed.start().unwrap();
+    testbed.gateways[0].start().unwrap();
+    assert_upload_refused(&testbed, "unfinished restore");
+    run_store_command(&testbed.gateways[0], "adopt");
+    assert_upload_saved(&testbed, "report");
 }
 
 #[test]
