@@ -14,6 +14,7 @@ pub mod file;
 pub mod isolation;
 pub mod listener;
 pub mod peer_socket;
+pub mod segment_filter;
 pub mod socket;
 pub mod state_file;
 pub mod tcp_info;

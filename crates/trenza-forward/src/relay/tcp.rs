@@ -7,6 +7,7 @@ mod inbound;
 mod outbound;
 mod snapshot;
 mod socket;
+mod syn_counter;
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
@@ -165,6 +166,7 @@ async fn run_outbound(
         result => result,
     };
     guard.is_outbound_complete.store(true, Relaxed);
+    socket.remove_filter();
     if result.is_err() {
         // Boxed so that the task of an idle connection keeps no room for it.
         Box::pin(discard_output(socket)).await?;

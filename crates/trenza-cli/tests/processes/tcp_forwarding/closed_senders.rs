@@ -232,3 +232,26 @@ fn complete_messages_outlast_the_restart_of_a_hung_service_in_order() {
         }
     }
 }
+
+/// The client's ACKs are the first segments after its FIN, which an outage has kept undelivered.
+#[test]
+fn a_response_flows_while_a_half_closed_request_is_stalled() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.start().unwrap();
+    let Connection {
+        client, mut server, ..
+    } = testbed.connect(0, Service::Records).unwrap();
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    crate::pauses::write_request(&client);
+    let response = generate_bytes(5_000_000);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            server.write_all(&response).unwrap();
+            server.shutdown(Shutdown::Write).unwrap();
+        });
+        std::thread::sleep(Duration::from_secs(2));
+        set_outages(&mut testbed, &[0], &[]);
+        assert!(read_to_end(&client) == response);
+    });
+    assert_eq!(read_to_end(&server), b"request");
+}

@@ -22,6 +22,15 @@ fn enable_keepalive(client: &TcpStream) {
     SockRef::from(client).set_tcp_keepalive(&keepalive).unwrap();
 }
 
+/// Makes `client` send a probe each second, and give up after three that get no answer.
+fn enable_frequent_keepalive(client: &TcpStream) {
+    let interval = Duration::from_secs(1);
+    let keepalive = TcpKeepalive::new()
+        .with_time(interval)
+        .with_interval(interval);
+    (SockRef::from(client).set_tcp_keepalive(&keepalive.with_retries(3))).unwrap();
+}
+
 fn assert_only_retry_arrives(has_keepalive: bool, wait_for_abort: impl Fn(&TcpStream)) {
     for has_connector in [false, true] {
         let mut testbed = start_testbed(has_connector);
@@ -66,8 +75,7 @@ fn only_the_retry_arrives_seconds_after_a_keepalive_probe() {
 }
 
 #[test]
-#[should_panic(expected = "the aborted request has arrived")]
-fn known_issue_only_the_retry_arrives_directly_after_a_keepalive_probe() {
+fn only_the_retry_arrives_directly_after_a_keepalive_probe() {
     assert_only_retry_arrives(true, |client| {
         sleep(Duration::from_millis(700));
         let sent_count = count_segments(client)[1];
@@ -75,6 +83,48 @@ fn known_issue_only_the_retry_arrives_directly_after_a_keepalive_probe() {
         enable_keepalive(client);
         wait_until("a probe", || count_segments(client)[1] > sent_count);
     });
+}
+
+/// The relay drops the first probe, and answers the others.
+#[test]
+fn only_the_retry_arrives_directly_after_a_later_keepalive_probe() {
+    assert_only_retry_arrives(false, |client| {
+        enable_frequent_keepalive(client);
+        sleep(Duration::from_secs(6));
+        let received_count = count_segments(client)[0];
+        wait_until("a probe's ACK", || {
+            count_segments(client)[0] > received_count
+        });
+    });
+}
+
+#[test]
+fn only_the_retry_arrives_directly_after_the_shutdown() {
+    assert_only_retry_arrives(false, |_| sleep(Duration::from_millis(300)));
+}
+
+#[test]
+fn a_message_arrives_if_its_port_is_reused_after_keepalive_probes() {
+    let mut testbed = start_testbed(false);
+    let open = testbed.connect(0, Service::Records).unwrap();
+    let forward = open.client.peer_addr().unwrap();
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    let client = connect_from(SocketAddr::from(([127, 8, 0, 4], 0)), forward);
+    let source = client.local_addr().unwrap();
+    write_request(&client);
+    enable_frequent_keepalive(&client);
+    sleep(Duration::from_secs(5));
+    close_and_expire_socket(client);
+    let next_client = connect_from(source, forward);
+    write_request(&next_client);
+
+    set_outages(&mut testbed, &[0], &[]);
+    for _ in 0..2 {
+        assert_eq!(
+            read_to_end(&testbed.accept(Service::Records).unwrap()),
+            b"request"
+        );
+    }
 }
 
 /// The numbers of received and sent segments.
@@ -92,7 +142,7 @@ fn count_segments(socket: &TcpStream) -> [u32; 2] {
     }
 }
 
-/// A relay has to treat both cases alike (journal/tcp-relay-states.md).
+/// Only a socket filter separates the two cases (journal/tcp-relay-states.md).
 #[test]
 fn without_a_forward_a_reused_port_is_indistinguishable_from_an_abort_after_a_keepalive_probe() {
     for is_abort in [false, true] {

@@ -50,7 +50,7 @@ pub struct Reset {
     pub data_age: Duration,
     /// The time since the arrival of the program's last segment with an ACK, such as its FIN.
     pub ack_age: Duration,
-    /// All received segments, including the reset.
+    /// The received segments that may be a SYN, and the reset.
     pub segment_count: u32,
 }
 
@@ -127,8 +127,8 @@ impl Outbound {
         }
     }
 
-    /// The socket has received `segment_count` segments, with a FIN and without a reset. Repeated
-    /// calls keep a keepalive probe or an ACK from being taken for the SYN of a reused port.
+    /// The socket has a FIN and no reset, and has received `segment_count` segments that may be a SYN.
+    /// Repeated calls rule out those that no reset has followed.
     pub fn handle_segment_count(&mut self, now: Instant, segment_count: u32) {
         self.known_segment_count.get_or_insert(segment_count);
         match self.latest_segment_count {

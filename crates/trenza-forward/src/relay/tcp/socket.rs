@@ -17,16 +17,20 @@ use tracing::warn;
 use trenza::StreamSink;
 use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
 
+use trenza_linux::segment_filter::{block_segments, count_dropped_segments};
+
 use super::inbound::Inbound;
 use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
+use super::syn_counter::{SegmentCounts, SynCounter};
 use crate::relay::TrafficCounters;
 
 /// The value of `tcpi_state` after a reset, and after both FINs.
 const TCP_CLOSE: u8 = 7;
 /// Every host accepts a segment of this length (RFC 9293 section 3.7.1).
 const DEFAULT_SEGMENT_LENGTH: usize = 536;
-/// Longer than a delayed ACK, before which a client may repeat its FIN as a tail loss probe.
-const FIRST_SEGMENT_CHECK_DELAY: Duration = Duration::from_millis(250);
+/// A message that is undelivered this long after its FIN is stalled. It exceeds a satellite's RTT,
+/// and precedes the earliest keepalive probe, which comes after 1 s.
+const STALL_DELAY: Duration = Duration::from_millis(750);
 
 /// The connection to a client or a service. Only one task may wait for it.
 pub struct ProgramSocket {
@@ -49,6 +53,7 @@ pub(super) struct Directions {
     pub unsent_bytes: Vec<u8>,
     /// What has been read from the stream, and waits for room in the socket.
     pub unwritten_bytes: Vec<u8>,
+    syn_counter: SynCounter,
     waker: Option<Waker>,
 }
 
@@ -75,6 +80,7 @@ impl ProgramSocket {
                 has_forwarded_fin: false,
                 unsent_bytes: Vec::new(),
                 unwritten_bytes: Vec::new(),
+                syn_counter: SynCounter::default(),
                 waker: None,
             }),
         })
@@ -162,13 +168,21 @@ impl ProgramSocket {
             // The socket is not registered for urgent data, so this interest is ready only at a FIN
             // or a reset. Unlike a read, it sees the FIN behind bytes that the stream cannot take.
             let _ = self.stream.ready(Interest::PRIORITY).await;
-            let mut delay = FIRST_SEGMENT_CHECK_DELAY;
+            // A delayed ACK would make the client repeat its FIN, which counts like a SYN.
+            let _ = SockRef::from(&self.stream).set_tcp_quickack(true);
+            let mut delay = STALL_DELAY;
             // The kernel has no event for a segment without data.
             while let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
-                let (now, segment_count) = (Instant::now(), info.tcpi_segs_in);
-                self.update(|each| each.outbound.handle_segment_count(now, segment_count));
+                self.update(|each| {
+                    let count = each.syn_counter.count_possible_syns(info.tcpi_segs_in);
+                    each.outbound.handle_segment_count(Instant::now(), count);
+                });
                 if self.inspect(|each| each.outbound.is_delivered()) {
                     break;
+                }
+                if delay != STALL_DELAY || self.count_unacknowledged_bytes() > 0 {
+                    // Without a filter, more resets are in doubt, and their messages are delivered.
+                    let _ = self.update_filter(&info);
                 }
                 // Boxed so that the task of an idle connection keeps no room for it.
                 let wait_for_error = || self.stream.ready(Interest::ERROR);
@@ -180,6 +194,33 @@ impl ProgramSocket {
         }
         let _ = self.stream.ready(Interest::ERROR).await;
         self.record_reset();
+    }
+
+    /// `info` precedes any reset.
+    fn update_filter(&self, info: &libc::tcp_info) -> io::Result<()> {
+        let read_counts = |info: &libc::tcp_info| {
+            io::Result::Ok(SegmentCounts {
+                received_count: info.tcpi_segs_in,
+                dropped_count: count_dropped_segments(&self.stream)?,
+            })
+        };
+        let (counts, expects_acks) = (read_counts(info)?, info.tcpi_data_segs_out > 0);
+        if let Some(blocked) =
+            self.update(|each| each.syn_counter.select_filter(counts, expects_acks))
+        {
+            block_segments(&self.stream, blocked)?;
+            let counts = read_counts(&read_tcp_info(self.as_raw_fd())?)?;
+            self.update(|each| each.syn_counter.handle_filter(blocked, counts));
+        }
+        Ok(())
+    }
+
+    /// Call it once the outbound direction has ended.
+    pub(super) fn remove_filter(&self) {
+        if self.update(|each| each.syn_counter.finish()) {
+            // It fails only if the socket has no filter.
+            let _ = SockRef::from(&self.stream).detach_filter();
+        }
     }
 
     /// Asks the kernel, because the runtime reports a reset only after its next poll. The socket's
@@ -205,7 +246,11 @@ impl ProgramSocket {
             // The kernel's times of arrival include a pause of this process.
             data_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
             ack_age: Duration::from_millis(info.tcpi_last_ack_recv.into()),
-            segment_count: info.tcpi_segs_in,
+            segment_count: self
+                .inspect(|each| {
+                    (each.syn_counter).count_possible_syns(info.tcpi_segs_in.wrapping_sub(1))
+                })
+                .wrapping_add(1),
         });
         self.update(|each| {
             each.outbound.handle_reset(Instant::now(), &reset);
