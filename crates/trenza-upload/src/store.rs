@@ -26,8 +26,8 @@ use trenza_wire::backoff::Backoff;
 
 pub use self::claim::{StoreClaim, StoreClaims, StoreId};
 use self::directory::DirectoryStore;
-pub use self::directory::{Adoption, parse_id_file};
 pub use self::directory::state_origin::record_state_origin;
+pub use self::directory::{Adoption, parse_id_file};
 use self::heartbeat::Heartbeat;
 pub use self::location::StoreLocation;
 use self::runtime::{StoreRuntime, THREAD_COUNT};

@@ -43,9 +43,11 @@ use crate::source::{SourceFile, get_change_time};
 /// The retained files take at most the free bytes and the free inodes divided by this. They thus
 /// shrink to nothing as a producer fills the disk.
 const FREE_SPACE_DIVISOR: u64 = 4;
-/// The divisor of the bytes where a lease shows every open writer. The agent cannot see the failure
-/// of a producer that reserves space in one call, so nearly all of it must stay free.
-const LEASED_FREE_BYTES_DIVISOR: u64 = 64;
+/// Where a lease shows every open writer, the retained bytes beyond [`SMALL_FILE_BYTES`] are limited by
+/// this divisor too. The agent cannot see the failure of a producer that reserves space in one call.
+const RESERVATION_DIVISOR: u64 = 64;
+/// Lets a small disk retain its reports.
+const SMALL_FILE_BYTES: u64 = 16 << 20;
 /// The retention of a file whose writers cannot be ruled out. Only a lack of space ends it.
 const UNLIMITED_DURATION: Duration = Duration::from_secs(u32::MAX as u64);
 /// Bounds the memory of the schedule.
@@ -240,12 +242,12 @@ impl Retention {
             });
         let free_inode_count =
             (status.filter(|status| status.f_files > 0)).map_or(u64::MAX, |status| status.f_favail);
-        let divisor = match self.spool.hides_mappings() {
-            true => FREE_SPACE_DIVISOR,
-            false => LEASED_FREE_BYTES_DIVISOR,
+        let max_byte_count = match self.spool.hides_mappings() {
+            true => u64::MAX,
+            false => SMALL_FILE_BYTES.max(free_bytes / RESERVATION_DIVISOR),
         };
         Space {
-            byte_count: free_bytes / divisor,
+            byte_count: max_byte_count.min(free_bytes / FREE_SPACE_DIVISOR),
             file_count: MAX_FILE_COUNT.min(free_inode_count / FREE_SPACE_DIVISOR),
         }
     }

@@ -58,7 +58,10 @@ fn the_original_of_a_full_clone_is_refused() {
 #[test]
 #[ignore = "needs root and a loop device"]
 fn an_original_that_was_too_full_for_any_generation_is_refused() {
-    let (mut testbed, [store, _state]) = create_disk_testbed();
+    let (mut testbed, [store, state]) = create_disk_testbed();
+    // Both directories are those of release 6558d14.
+    let script = "{ echo trenza secret 1; head -c 32 /dev/urandom; } > endpoint-secret";
+    run_script(&state.directory, script);
     run_script(
         &store.directory,
         "mkdir -p ambulance-001 .trenza/v1/ambulance-001",

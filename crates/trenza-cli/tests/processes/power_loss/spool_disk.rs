@@ -325,6 +325,26 @@ fn retained_files_give_their_space_to_a_producer_oldest_first() {
 
 #[test]
 #[ignore = "needs root and a loop device"]
+fn retained_files_leave_room_for_a_producers_reservation() {
+    let (mut testbed, mount) = start_spool_testbed();
+    let spool = &mount.directory;
+    testbed.gateways[0].start().unwrap();
+    let status = rustix::fs::statvfs(spool).unwrap();
+    let free_bytes = status.f_bavail * status.f_frsize;
+    for index in 0..19 {
+        let path = spool.join(index.to_string());
+        fs::write(&path, generate_bytes(free_bytes as usize / 100)).unwrap();
+        wait_until("the receipt", || !path.exists());
+    }
+    wait_until("the deletions", || list_retained_files(spool).len() < 10);
+    run_script(
+        spool,
+        &format!("fallocate -l {} video.tmp", free_bytes * 85 / 100),
+    );
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
 fn a_power_loss_marks_a_retained_file_only_if_it_was_written() {
     let (mut testbed, mount) = start_spool_testbed();
     testbed.gateways[0].start().unwrap();

@@ -75,7 +75,8 @@ pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirec
             || root.join(ID_FILE_PATH).try_exists()?
             || is_from_earlier_release(state_directory),
         "it has metadata but no {ID_FILE_PATH}, like an unfinished restore: run `trenza store \
-         adopt` once it is complete; or, if gateways of an earlier release use it, upgrade one of them"
+         adopt` once it is complete; or, if gateways of an earlier release use it, upgrade one of \
+         them; or, to begin a new store, run `trenza store init`"
     );
     Ok(root)
 }
