@@ -4,6 +4,7 @@
 //! An error of the socket is an event for both, and by itself ends neither.
 
 mod inbound;
+mod input_check;
 mod outbound;
 mod snapshot;
 mod socket;
@@ -223,7 +224,7 @@ async fn copy_to_stream(socket: &ProgramSocket, send: &mut impl ByteSender) -> R
             Some(length) => socket.counters.record_sent_bytes(length),
             None => continue,
         }
-        socket.update(|each| each.outbound.handle_progress(Instant::now()));
+        socket.record_output();
         has_backlog = length >= Some(MESSAGE_LENGTH);
     }
     // Boxed so that the task of an idle connection keeps no room for it.
@@ -269,20 +270,29 @@ async fn transfer_message(
         return Ok(None);
     };
     let mut length = 0;
-    if !message.is_empty() {
-        length = send.write(&message).now_or_never().unwrap_or(Ok(0))?;
-    }
     while length < message.len() {
-        socket.update(|each| each.unsent_bytes = message[length..].to_vec());
-        let state = socket.inspect(|each| each.outbound.state());
+        let (state, unsent) = (
+            socket.inspect(|each| each.outbound.state()),
+            &message[length..],
+        );
+        let mut is_blocked = false;
+        let wait_for_answer = async {
+            is_blocked = true;
+            socket.update(|each| each.unsent_bytes = unsent.to_vec());
+            socket
+                .wait_until(|each| each.outbound.state() != state)
+                .await;
+        };
         tokio::select! {
             biased;
-            result = send.write(&message[length..]) => length += result?,
-            () = socket.wait_until(|each| each.outbound.state() != state) => {
+            result = send.write(unsent) => length += result?,
+            () = wait_for_answer => {
                 report_backlog(socket, send);
             }
         }
-        socket.update(|each| each.unsent_bytes = Vec::new());
+        if is_blocked {
+            socket.update(|each| each.unsent_bytes = Vec::new());
+        }
     }
     Ok(Some(length))
 }

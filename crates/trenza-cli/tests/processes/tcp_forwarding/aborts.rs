@@ -253,11 +253,14 @@ fn create_socket_pair() -> (TcpStream, TcpStream) {
 /// A relay has to treat both cases alike (journal/response-before-a-reset.md).
 #[test]
 fn without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_abort() {
-    let observations = [false, true].map(|is_abort| {
+    let observe = |is_abort: bool, has_fin: bool| {
         let (mut relay, mut program) = create_socket_pair();
         relay.write_all(b"input").unwrap();
         program.read_exact(&mut [0; 4]).unwrap();
-        write_request(&program);
+        program.write_all(b"request").unwrap();
+        if has_fin {
+            program.shutdown(Shutdown::Write).unwrap();
+        }
         if is_abort {
             program.read_exact(&mut [0]).unwrap();
             abort_socket(program);
@@ -266,9 +269,15 @@ fn without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_abor
         }
         let error = trenza_testbed::wait_for("a reset", || Ok(relay.take_error()?));
         (error.unwrap().kind(), read_to_end(&relay))
-    });
-    let expected = (ErrorKind::BrokenPipe, b"request".to_vec());
-    assert_eq!(observations, [expected.clone(), expected]);
+    };
+    for (has_fin, kind) in [
+        (true, ErrorKind::BrokenPipe),
+        (false, ErrorKind::ConnectionReset),
+    ] {
+        for is_abort in [false, true] {
+            assert_eq!(observe(is_abort, has_fin), (kind, b"request".to_vec()));
+        }
+    }
 }
 
 /// The behaviour is the kernel's, so no relay can prevent it (journal/reset-taken-by-a-writer.md).

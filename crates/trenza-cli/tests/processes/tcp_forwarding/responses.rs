@@ -100,9 +100,31 @@ fn a_client_that_does_not_read_gets_the_reset_of_a_response() {
     for has_connector in [false, true] {
         let testbed = start_testbed(has_connector);
         let open = testbed.connect(0, Service::Records).unwrap();
-        assert_delivery(&open.client, &open.server);
+        (&open.client).write_all(b"unread").unwrap();
+        open.server.peek(&mut [0]).unwrap();
         write_until_blocked(&open.server);
         abort_socket(open.server);
         wait_until("the reset", || open.client.take_error().unwrap().is_some());
+    }
+}
+
+#[test]
+fn a_service_that_has_read_its_input_aborts_its_bytes_in_an_outage() {
+    for has_connector in [false, true] {
+        let mut testbed = start_testbed(has_connector);
+        let mut open = testbed.connect(0, Service::Records).unwrap();
+        assert_delivery(&open.server, &open.client);
+        assert_delivery(&open.client, &open.server);
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        let node = testbed.connectors.first().unwrap_or(&testbed.gateways[0]);
+        let sent_length = get_status(node)["services"][1]["sent_bytes"].as_u64();
+        open.server.write_all(b"command").unwrap();
+        wait_for_status(node, "/services/1/sent_bytes", sent_length.unwrap() + 7);
+        abort_socket(open.server);
+        wait_for_status(node, "/services/1/failed_count", 1);
+        wait_for_status(&testbed.gateways[0], "/services/1/active_count", 0);
+
+        set_outages(&mut testbed, &[0], &[]);
+        assert_read_reset(&open.client);
     }
 }

@@ -1,8 +1,8 @@
 //! The direction from a program's socket to its stream (journal/tcp-relay-states.md).
 //!
 //! Invariant: the bytes that the relay's kernel has acknowledged are delivered unless the program
-//! has aborted them. A reset is an abort only if nothing else explains it. A service's reset without
-//! a FIN follows its last byte, however long that takes. Any other unexplained reset ends the
+//! has aborted them. A reset is an abort only if nothing else explains it. The reset of a
+//! response follows its last byte, however long that takes. Any other unexplained reset ends the
 //! direction within a bounded time of the peer's last answer.
 
 #[cfg(test)]
@@ -46,6 +46,8 @@ pub struct Reset {
     pub has_segment_in_flight: bool,
     /// Whether each side has sent data, which a close with unread input after a message requires.
     pub has_exchanged_data: bool,
+    /// Whether the program is a service on this host, and was not seen to have read its input.
+    pub may_have_unread_input: bool,
     /// The time since the arrival of the program's last byte.
     pub data_age: Duration,
     /// The time since the arrival of the program's last segment with an ACK, such as its FIN.
@@ -152,7 +154,7 @@ impl Outbound {
         self.is_port_reused &= !self.is_reset_unprompted;
         let end_time = now + self.compute_reuse_timeout(reset);
         // Without a FIN, the peer's program sees no clean end, however late these bytes arrive.
-        let is_response = self.role == Role::Service && !reset.has_fin;
+        let is_response = reset.may_have_unread_input && !reset.has_fin;
         self.state = if reset.has_fin && (self.is_port_reused || reset.has_segment_in_flight) {
             State::Closed
         } else if reset.has_exchanged_data

@@ -46,6 +46,8 @@ enum ResetCause {
     Close,
     CloseWithUnreadInput,
     Abort,
+    /// A close with unread input whose bytes have no deadline.
+    Response,
 }
 
 impl ProgramSocket {
@@ -69,6 +71,7 @@ impl ProgramSocket {
                 reset: match each.outbound.state() {
                     State::Open => None,
                     State::Closed => Some(ResetCause::Close),
+                    State::Flushing { deadline: None, .. } => Some(ResetCause::Response),
                     State::Flushing { .. } => Some(ResetCause::CloseWithUnreadInput),
                     State::Holding { .. } | State::Aborted => Some(ResetCause::Abort),
                 },
@@ -99,7 +102,11 @@ impl ProgramSocket {
             let reset = Reset {
                 has_fin: socket.has_fin(),
                 has_segment_in_flight: *cause == ResetCause::Close,
-                has_exchanged_data: *cause == ResetCause::CloseWithUnreadInput,
+                has_exchanged_data: matches!(
+                    cause,
+                    ResetCause::CloseWithUnreadInput | ResetCause::Response
+                ),
+                may_have_unread_input: *cause == ResetCause::Response,
                 ..Reset::default()
             };
             socket.update(|each| each.outbound.handle_reset(Instant::now(), &reset));

@@ -20,6 +20,7 @@ use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, rea
 use trenza_linux::segment_filter::{block_segments, count_dropped_segments};
 
 use super::inbound::Inbound;
+use super::input_check::InputCheck;
 use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
 use super::syn_counter::{SegmentCounts, SynCounter};
 use crate::relay::TrafficCounters;
@@ -54,6 +55,7 @@ pub(super) struct Directions {
     /// What has been read from the stream, and waits for room in the socket.
     pub unwritten_bytes: Vec<u8>,
     syn_counter: SynCounter,
+    input_check: Option<Box<InputCheck>>,
     waker: Option<Waker>,
 }
 
@@ -68,6 +70,9 @@ impl ProgramSocket {
         role: Role,
         inbound: Inbound,
     ) -> Arc<Self> {
+        let input_check = (role == Role::Service)
+            .then(|| InputCheck::for_service(&stream))
+            .flatten();
         Arc::new(Self {
             stream,
             counters: Arc::clone(counters),
@@ -81,6 +86,7 @@ impl ProgramSocket {
                 unsent_bytes: Vec::new(),
                 unwritten_bytes: Vec::new(),
                 syn_counter: SynCounter::default(),
+                input_check,
                 waker: None,
             }),
         })
@@ -236,6 +242,17 @@ impl ProgramSocket {
         }
     }
 
+    /// The stream has taken more of the program's bytes.
+    pub(super) fn record_output(&self) {
+        let now = Instant::now();
+        self.update(|each| {
+            each.outbound.handle_progress(now);
+            if let Some(check) = &mut each.input_check {
+                check.handle_output(now, &self.stream);
+            }
+        });
+    }
+
     /// Call it after any error of the socket. Linux keeps the received bytes readable.
     pub(super) fn record_reset(&self) {
         let unacknowledged_length = self.count_unacknowledged_bytes();
@@ -243,6 +260,10 @@ impl ProgramSocket {
             has_fin: self.has_fin(),
             has_segment_in_flight: unacknowledged_length > info.tcpi_notsent_bytes.into(),
             has_exchanged_data: info.tcpi_data_segs_out > 0 && info.tcpi_data_segs_in > 0,
+            may_have_unread_input: self.inspect(|each| {
+                (each.input_check.as_ref())
+                    .is_some_and(|check| check.may_have_unread_input(info.tcpi_data_segs_out))
+            }),
             // The kernel's times of arrival include a pause of this process.
             data_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
             ack_age: Duration::from_millis(info.tcpi_last_ack_recv.into()),

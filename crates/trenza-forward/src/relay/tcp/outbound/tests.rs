@@ -48,6 +48,7 @@ impl History {
             has_fin: random.random(),
             has_segment_in_flight: random.random(),
             has_exchanged_data: random.random(),
+            may_have_unread_input: false,
             data_age,
             ack_age,
             segment_count: FIN_SEGMENT_COUNT.wrapping_add(random.random_range(1..4)),
@@ -77,7 +78,7 @@ impl History {
             let (previous, timeout) = (outbound.state(), outbound.get_timeout());
             let event = events.next_if(|(ms, _)| timeout.is_none_or(|end| convert_time(*ms) < end));
             let Some(time) = event.map(|(time_ms, _)| convert_time(*time_ms)).or(timeout) else {
-                let is_response = self.role == Role::Service && !self.reset.has_fin;
+                let is_response = self.reset.may_have_unread_input;
                 assert!(is_response || matches!(previous, State::Closed | State::Aborted));
                 return outcome;
             };
@@ -184,7 +185,7 @@ fn a_request_without_a_fin_is_aborted_within_the_minimum_delay_of_its_last_byte(
 fn nothing_is_forwarded_after_a_reset_that_no_close_explains() {
     check_histories(|history, random| {
         history.reset.has_segment_in_flight = false;
-        match random.random() || (history.role == Role::Service && !history.reset.has_fin) {
+        match random.random() {
             true => history.reset.has_exchanged_data = false,
             false => history.reset.data_age += MAX_CLOSE_DELAY,
         }
@@ -228,7 +229,10 @@ fn a_response_that_makes_progress_precedes_its_reset() {
 fn only_a_reader_that_has_stopped_ends_a_response_without_a_fin() {
     check_histories(|history, random| {
         (history.role, history.reset.has_fin) = (Role::Service, false);
-        history.reset.has_exchanged_data = true;
+        (
+            history.reset.has_exchanged_data,
+            history.reset.may_have_unread_input,
+        ) = (true, true);
         history.events = vec![(RESET_TIME, Event::Reset)];
         let mut time_ms = RESET_TIME + MIN_RESET_DELAY.as_millis() as u64;
         let mut events = Vec::new();
@@ -255,7 +259,6 @@ fn only_a_reader_that_has_stopped_ends_a_response_without_a_fin() {
 fn an_unexplained_reset_is_an_abort_although_the_link_is_down() {
     check_histories(|history, _| {
         history.reset.has_segment_in_flight &= !history.reset.has_fin;
-        history.reset.has_exchanged_data &= history.role == Role::Client || history.reset.has_fin;
         (history.events).retain(|(time_ms, _)| *time_ms <= RESET_TIME);
         let limit = FLUSH_TIMEOUT.max(REUSE_TIMEOUT);
         history

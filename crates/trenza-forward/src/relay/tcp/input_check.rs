@@ -1,0 +1,63 @@
+//! Finds out whether a service's reset can be a close with unread input (journal/response-before-a-reset.md).
+//!
+//! The relay's socket is the same after an abort. Only the service's own socket shows its unread bytes,
+//! on this host and before its close. Invariant: a service that was seen without unread bytes, and has
+//! been sent none since, has aborted. So has one on another host, for all that the relay can know.
+
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::{Duration, Instant};
+
+use tokio::net::TcpStream;
+use trenza_linux::peer_socket::count_peer_unread_bytes;
+use trenza_linux::tcp_info::{count_unacknowledged_bytes, read_tcp_info};
+
+/// A check takes five system calls, so a connection gets one in this time, after a burst of four.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_CREDIT: Duration = Duration::from_secs(3);
+
+/// Exists for a service on this host.
+pub struct InputCheck {
+    /// The relay's and the service's.
+    addresses: [SocketAddr; 2],
+    /// When the checks so far are paid for.
+    paid_time: Instant,
+    /// The relay's data segments at the latest check that found all of them read.
+    read_segment_count: Option<u32>,
+}
+
+impl InputCheck {
+    pub fn for_service(stream: &TcpStream) -> Option<Box<Self>> {
+        let addresses @ [local, peer] = [stream.local_addr().ok()?, stream.peer_addr().ok()?];
+        (peer.ip().to_canonical().is_loopback() || peer.ip() == local.ip()).then(|| {
+            Box::new(Self {
+                addresses,
+                paid_time: Instant::now(),
+                read_segment_count: None,
+            })
+        })
+    }
+
+    /// The service has sent bytes, which a close may follow.
+    pub fn handle_output(&mut self, now: Instant, stream: &TcpStream) {
+        if self.paid_time <= now + MAX_CREDIT {
+            self.paid_time = self.paid_time.max(now) + CHECK_INTERVAL;
+            self.read_segment_count = self.count_read_segments(stream).or(self.read_segment_count);
+        }
+    }
+
+    /// `segment_count` is the socket's `tcpi_data_segs_out`.
+    pub fn may_have_unread_input(&self, segment_count: u32) -> bool {
+        self.read_segment_count != Some(segment_count)
+    }
+
+    /// In this order, a concurrent write can only make the result too low.
+    fn count_read_segments(&self, stream: &TcpStream) -> Option<u32> {
+        let (descriptor, [local, peer]) = (stream.as_raw_fd(), self.addresses);
+        let segment_count = read_tcp_info(descriptor).ok()?.tcpi_data_segs_out;
+        (self.may_have_unread_input(segment_count)
+            && count_unacknowledged_bytes(descriptor).ok()? == 0
+            && count_peer_unread_bytes(local, peer, 0).ok()? == 0)
+            .then_some(segment_count)
+    }
+}
