@@ -2,6 +2,7 @@
 
 use super::ConnectionRef;
 use crate::StreamId;
+use crate::link::LinkHealth;
 use crate::resumable::HopStatus;
 use crate::scheduler::Ranking;
 
@@ -25,7 +26,24 @@ impl ConnectionRef<'_> {
             // The regular links to a dead gateway fail first, which leaves an idle backup as the best.
             .filter(|best| best.rtt.min() <= latest_link.rtt.min())
             .unwrap_or(latest_link);
+        let permitted = || {
+            let peer_links = links.list_peer_links(link.peer());
+            peer_links.filter(|each| each.policy().classes.contains(class))
+        };
+        let overdue_times = permitted()
+            .filter(|each| {
+                matches!(
+                    each.health.state(),
+                    LinkHealth::Suspect | LinkHealth::Failed
+                )
+            })
+            .map(|each| each.health.unhealthy_since())
+            .filter(|time| permitted().all(|each| !each.health.has_delivered_since(*time)));
         Some(HopStatus {
+            overdue_duration: now - overdue_times.min().unwrap_or(now),
+            queue_delay: (link.rtt.smoothed().min(link.rtt.latest()))
+                .saturating_sub(link.rtt.min()),
+            uses_backup: permitted().all(|each| each.policy().backup || !each.is_working()),
             acknowledged_offset: self.acknowledged_offset(id)?,
             silence: now - latest_link.health.last_progress(),
             rtt: link.rtt.smoothed(),

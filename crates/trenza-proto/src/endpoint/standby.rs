@@ -217,6 +217,28 @@ impl Client {
         self.dial_standby(now, gateways);
     }
 
+    fn demote_gateway(&mut self, core: &mut Core, gateway: PeerId) {
+        let now = core.context.now;
+        let successor = self.standby.gateway().filter(|standby| {
+            self.directory.is_primary_node(gateway)
+                && !self.directory.is_avoided(now, *standby)
+                && core.has_regular_link(*standby)
+                && self.can_replace_gateway(core, gateway, *standby)
+        });
+        let Some(successor) = successor else {
+            return;
+        };
+        tracing::debug!(gateway, successor, "gateway demoted");
+        self.directory.avoid_node(now, gateway);
+        self.change_primary(core, successor);
+        for handle in core.list_member_handles(gateway) {
+            if let Some(connection) = core.connections.get_mut(handle) {
+                connection.registration.should_move = !connection.registration.is_standby;
+                connection.report_pending_move(&mut core.context);
+            }
+        }
+    }
+
     pub(super) fn install_standby(
         &mut self,
         core: &mut Core,
@@ -300,6 +322,17 @@ impl Endpoint {
     /// Returns whether a gateway that may answer has not been tried yet.
     pub fn replace_refusing_standby(&mut self, now: Instant) -> bool {
         self.request_further_gateway(now, true)
+    }
+
+    /// Client: makes the standby's gateway the primary in place of the slow gateway of `handle`, whose movable
+    /// connections then report [`Draining`](crate::ConnectionEvent::Draining). It closes no connection.
+    pub fn demote_gateway(&mut self, now: Instant, handle: ConnectionHandle) {
+        self.core.context.advance_time(now);
+        let peer =
+            (self.core.connections.get(handle)).and_then(|connection| connection.registration.peer);
+        if let (Role::Client(client), Some((gateway, _))) = (&mut self.role, peer) {
+            client.demote_gateway(&mut self.core, gateway);
+        }
     }
 
     fn request_further_gateway(&mut self, now: Instant, is_refused: bool) -> bool {

@@ -12,8 +12,8 @@ use crate::Instant;
 
 /// The most payload in one frame, which is all that waits here for a blocked pipe.
 const MAX_FRAME_PAYLOAD: u64 = 16 << 10;
-/// Data with shorter gaps is a steady flow, during which a client may ask for a report this often.
-const FLOW_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Received data with shorter gaps is a steady flow, whose end may be a gateway's failure.
+const MAX_FLOW_GAP: Duration = Duration::from_millis(250);
 /// Shorter activity may be the parts of one message.
 const MIN_FLOW_DURATION: Duration = Duration::from_millis(500);
 /// A shorter delay of an answer, or gap in a backlog's arrival, may be the repair of a loss.
@@ -40,6 +40,8 @@ pub(super) struct Attachment<P> {
     pub is_report_only: bool,
     /// Client: whether an attachment for reports was opened beside it.
     pub has_report_attachment: bool,
+    /// Client: whether a probe of its route has waited behind its backlog.
+    pub is_request_delayed: bool,
     /// The peer's first request is routine, and a later one may follow its pause.
     pub received_request_count: u8,
     pub detector: Detector,
@@ -65,7 +67,7 @@ pub(super) struct Attachment<P> {
     pub last_request: Instant,
     last_data: Instant,
     pub last_received_data: Instant,
-    /// When data in either direction last followed a gap.
+    /// When received data last followed a gap.
     flow_start: Instant,
     pub last_sent_report: Instant,
     /// Frames that the pipe has not accepted yet.
@@ -104,6 +106,7 @@ impl<P> Attachment<P> {
             has_peer_ended: false,
             is_report_only: false,
             has_report_attachment: false,
+            is_request_delayed: false,
             received_request_count: 0,
             detector,
             decoder: Decoder::default(),
@@ -235,7 +238,6 @@ impl<P> Attachment<P> {
             self.queue_frame(&Frame::Blocked(self.send_limit));
         }
         if self.sent_position > previous_position {
-            self.update_flow_start(now);
             self.last_data = now;
             buffer.record_sent(self.sent_position);
         }
@@ -262,25 +264,23 @@ impl<P> Attachment<P> {
         self.align_with_write(self.last_request + interval, delay)
     }
 
-    fn align_with_write(&self, due_time: Instant, delay: Duration) -> Instant {
+    /// Postpones `due_time` until `delay` after the last write, unless a write has followed it.
+    pub fn align_with_write(&self, due_time: Instant, delay: Duration) -> Instant {
         match self.last_data >= due_time {
             true => due_time,
             false => due_time.max(self.last_data + delay),
         }
     }
 
-    /// When to ask for a report because of a steady flow. One request follows the flow's end, which may
-    /// be a gateway's failure. A received flow has ended only once its next message is overdue.
-    pub fn compute_flow_check_time(&self, delay: Duration) -> Instant {
-        let flow_end = self.last_data.max(self.last_received_data);
-        let check_end = flow_end.max(self.last_received_data + FLOW_CHECK_INTERVAL);
-        let is_due = flow_end - self.flow_start >= MIN_FLOW_DURATION
-            && check_end >= self.last_request
-            && !self.detector.has_request();
-        match is_due {
-            true => self.align_with_write(self.last_request + FLOW_CHECK_INTERVAL, delay),
-            false => Instant::NEVER,
-        }
+    pub fn has_sent_after(&self, time: Instant) -> bool {
+        self.last_data > time
+    }
+
+    /// Whether a steady flow may have arrived after `probe_time`. It has ended only once its next message
+    /// is overdue.
+    pub fn has_unprobed_inflow(&self, probe_time: Instant) -> bool {
+        self.last_received_data - self.flow_start >= MIN_FLOW_DURATION
+            && self.last_received_data + MAX_FLOW_GAP >= probe_time
     }
 
     /// Whether data keeps arriving while the answer to a request waits behind it.
@@ -290,25 +290,17 @@ impl<P> Attachment<P> {
             && self.has_received_since(answer_deadline.max(now - BACKLOG_MARGIN))
     }
 
-    pub fn has_received_since_request(&self) -> bool {
-        self.has_received_since(self.last_request)
-    }
-
     pub fn has_received_since(&self, time: Instant) -> bool {
         self.last_received_data >= time
     }
 
     pub fn record_received_data(&mut self, now: Instant) {
-        self.update_flow_start(now);
+        if now - self.last_received_data > MAX_FLOW_GAP {
+            self.flow_start = now;
+        }
         self.last_received_data = now;
         self.is_role_confirmed = true;
         self.detector.record_input(now);
-    }
-
-    fn update_flow_start(&mut self, now: Instant) {
-        if now - self.last_data.max(self.last_received_data) > FLOW_CHECK_INTERVAL {
-            self.flow_start = now;
-        }
     }
 
     pub fn queue_request(&mut self, now: Instant) {

@@ -1,4 +1,4 @@
-//! Decides whether one attachment is overdue.
+//! Times the writes and requests of one attachment, so that a hedged stream knows when to copy its bytes.
 //!
 //! QUIC's acknowledgments show a silent gateway at no cost. End-to-end reports also show a fault
 //! behind the gateway, and are the only evidence on a pipe that is not a QUIC stream.
@@ -16,12 +16,6 @@ const MIN_HOP_MARGIN: Duration = Duration::from_millis(60);
 const LONE_WRITE_MARGIN: Duration = Duration::from_millis(40);
 /// A slow link's packets are further apart, so its margin is this fraction of its RTT.
 const HOP_MARGIN_DIVISOR: u32 = 5;
-/// A stream without hedging has no attachment on which to ask, so it waits for stronger evidence anyway.
-const UNHEDGED_HOP_MARGIN: Duration = Duration::from_millis(300);
-/// A gateway that acknowledges is suspected once a report is overdue by this much and two RTTs. Without
-/// hedging, that is after the recovery bound, because the stream's class may only be waiting for its link.
-const RELAY_MARGIN: Duration = Duration::from_millis(150);
-const UNHEDGED_RELAY_MARGIN: Duration = Duration::from_millis(700);
 /// Covers jitter, and a request or report that only the second link delivers.
 const REPORT_MARGIN: Duration = Duration::from_millis(40);
 /// Where a hop detects a silent gateway, a report gets this much longer, which covers the repair of a loss.
@@ -42,7 +36,6 @@ const MAX_TRACKED_WRITES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Detector {
-    is_hedged: bool,
     /// The latest value of [`HopStatus::is_suspected`].
     is_hop_suspected: bool,
     /// The latest status, which is `None` if the pipe has none.
@@ -78,9 +71,8 @@ struct Request {
 }
 
 impl Detector {
-    pub fn new(hop: Option<HopStatus>, is_hedged: bool) -> Self {
+    pub fn new(hop: Option<HopStatus>) -> Self {
         Self {
-            is_hedged,
             hop,
             ..Self::default()
         }
@@ -98,24 +90,17 @@ impl Detector {
         self.is_overdue
     }
 
-    /// Whether the attachment is overdue, and the vehicle's links are known not to be the cause.
-    pub fn is_gateway_suspected(&self, now: Instant) -> bool {
-        let margin = match self.is_hedged {
-            true => RELAY_MARGIN,
-            false => UNHEDGED_RELAY_MARGIN,
-        };
-        self.is_overdue
-            && (self.is_hop_suspected
-                || now < self.compute_hop_deadline()
-                    && now >= self.compute_report_deadline() + (margin + 2 * self.get_rtt()))
-    }
-
     pub fn is_hop_suspected(&self) -> bool {
         self.is_hop_suspected
     }
 
     pub fn has_request(&self) -> bool {
         self.request.is_some()
+    }
+
+    /// The offset in the pipe at which the unanswered request ends.
+    pub fn get_request_offset(&self) -> Option<u64> {
+        self.request.map(|request| request.end_offset)
     }
 
     /// When the latest answer shows that the links have worked while another attachment was overdue,
@@ -254,11 +239,7 @@ impl Detector {
     }
 
     fn compute_hop_margin(&self) -> Duration {
-        let margin = match self.is_hedged {
-            true => MIN_HOP_MARGIN,
-            false => UNHEDGED_HOP_MARGIN,
-        };
-        margin.max(self.get_rtt() / HOP_MARGIN_DIVISOR)
+        MIN_HOP_MARGIN.max(self.get_rtt() / HOP_MARGIN_DIVISOR)
     }
 
     fn handle_status(&mut self, now: Instant, status: HopStatus) {
@@ -292,7 +273,7 @@ impl Detector {
     }
 
     fn compute_hop_deadline(&self) -> Instant {
-        let lone_margin = LONE_WRITE_MARGIN * u32::from(self.is_hedged && self.writes.len() == 1);
+        let lone_margin = LONE_WRITE_MARGIN * u32::from(self.writes.len() == 1);
         self.writes.front().map_or(Instant::NEVER, |(time, _)| {
             (*time + self.compute_hop_timeout() + lone_margin)
                 .max(self.last_hop_progress + self.compute_hop_margin())
@@ -325,8 +306,11 @@ mod tests {
             is_suspected: false,
             is_overloaded: false,
             is_metered: false,
+            overdue_duration: Duration::ZERO,
+            queue_delay: Duration::ZERO,
+            uses_backup: false,
         };
-        let mut detector = Detector::new(Some(hop), true);
+        let mut detector = Detector::new(Some(hop));
         detector.record_write(to_instant(1000), 200);
         assert_eq!(detector.compute_deadline(), to_instant(1130));
         detector.record_write(to_instant(1020), 400);

@@ -1,5 +1,6 @@
 //! What a stream needs from the code that does its I/O.
 
+use std::task::Waker;
 use std::time::Duration;
 
 /// The caller's name for a connection on which a client can open pipes.
@@ -41,12 +42,19 @@ pub struct HopStatus {
     pub rtt: Duration,
     /// The RTT of that link without a queue.
     pub min_rtt: Duration,
+    /// The time since a probe timeout of a link that permits the pipe's class, if none of those links has
+    /// delivered a later packet. Zero otherwise.
+    pub overdue_duration: Duration,
+    /// By how much both the smoothed and the latest RTT exceed `min_rtt`.
+    pub queue_delay: Duration,
     /// Whether no regular link to the next hop works, while another gateway keeps answering.
     pub is_suspected: bool,
     /// Whether the server of the pipe's connection has reported a long input queue in the last seconds.
     pub is_overloaded: bool,
-    /// Whether the pipe's link is a backup, which may be billed by volume.
+    /// Whether `realtime` data uses a backup link, which may be billed by volume.
     pub is_metered: bool,
+    /// Whether no regular link that permits the pipe's class works.
+    pub uses_backup: bool,
 }
 
 /// Calls on reliable byte pipes of type `P`, none of which waits. After a call has moved no bytes,
@@ -83,6 +91,17 @@ pub trait Pipes<P> {
     fn replace_refusing_standby(&mut self) -> bool {
         self.replace_standby();
         false
+    }
+
+    /// Client: asks for another route in place of `route`, whose gateway answers but does not reach the peer.
+    fn replace_route(&mut self, _route: RouteId) {}
+
+    /// Client: asks for all connections to leave the gateway of `route`, which is slow or keeps pausing.
+    fn demote_gateway(&mut self, _route: RouteId) {}
+
+    /// Client: makes the caller poll this stream. Only streams that share a table wake each other.
+    fn waker(&self) -> &Waker {
+        Waker::noop()
     }
 
     /// Client: whether no link of `route` works.

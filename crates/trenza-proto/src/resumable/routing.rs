@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use super::attachment::{Attachment, find_primary};
 use super::peer_end::PeerEndCheck;
+use super::route_check::RouteCheck;
 use super::{RouteId, Routes};
 use crate::Instant;
 
@@ -20,8 +21,12 @@ pub(super) struct Router {
     pub prefix: Bytes,
     pub open_time: Instant,
     pub max_retry_delay: Duration,
-    /// Whether the gateway of the primary attachment is suspected.
-    pub is_primary_suspected: bool,
+    /// `None` once the stream is ending.
+    pub check: Option<RouteCheck>,
+    /// A route that has lost. It ranks after the other one.
+    pub avoided_route: Option<RouteId>,
+    /// Whether a probe or a reset needs an attachment on the standby route too.
+    pub needs_all_routes: bool,
     /// Whether the peer has answered on any attachment that has ended.
     pub has_reached_peer: bool,
     /// Set while no relay has contradicted a report of the peer's end.
@@ -52,7 +57,9 @@ impl Router {
             prefix,
             open_time,
             max_retry_delay: MAX_RETRY_DELAY,
-            is_primary_suspected: false,
+            check: None,
+            avoided_route: None,
+            needs_all_routes: false,
             has_reached_peer: false,
             peer_end_check: None,
             search_time: None,
@@ -77,6 +84,11 @@ impl Router {
         });
     }
 
+    /// The route that the application has set as the primary.
+    pub fn preferred_route(&self) -> Option<RouteId> {
+        self.targets[0].map(|target| target.route)
+    }
+
     pub fn move_time(&self) -> Option<Instant> {
         self.move_time
     }
@@ -91,16 +103,15 @@ impl Router {
         &self,
         attachments: &[Attachment<P>],
     ) -> Option<(Instant, RouteId)> {
-        // Any stream uses the standby while there is no primary, or the primary refuses it or is suspected.
+        // Any stream uses the standby while there is no primary, or the primary refuses it.
+        let targets = self.order_targets();
         let is_primary_failing =
-            self.targets[0].is_none_or(|target| target.retry_delay > MIN_RETRY_DELAY);
+            targets[0].is_none_or(|target| target.retry_delay > MIN_RETRY_DELAY);
         let needs_standby = self.uses_standby
-            || self.is_primary_suspected
+            || self.needs_all_routes
             || self.peer_end_check.is_some()
             || is_primary_failing && attachments.is_empty();
-        let targets = self.targets[..1 + usize::from(needs_standby)]
-            .iter()
-            .flatten();
+        let targets = targets[..1 + usize::from(needs_standby)].iter().flatten();
         targets
             .filter(|target| {
                 attachments
@@ -202,7 +213,11 @@ impl Router {
         self.find_rank(primary)?;
         attachments.iter().position(|attachment| {
             let is_replaced = match self.find_rank(attachment) {
-                Some(rank) => rank > 0 && !self.uses_standby && primary.is_verified,
+                Some(rank) => {
+                    rank > 0
+                        && !(self.uses_standby || self.needs_all_routes)
+                        && primary.is_role_confirmed
+                }
                 // Its gateway may be draining, and behind a backlog no answer arrives in time.
                 None => primary.is_role_confirmed && !primary.detector.is_overdue(),
             };
@@ -210,9 +225,18 @@ impl Router {
         })
     }
 
+    fn order_targets(&self) -> [Option<Target>; 2] {
+        match self.targets {
+            [Some(first), Some(second)] if Some(first.route) == self.avoided_route => {
+                [Some(second), Some(first)]
+            }
+            targets => targets,
+        }
+    }
+
     /// 0 on the primary route, and 1 on the standby.
     fn find_rank<P>(&self, attachment: &Attachment<P>) -> Option<usize> {
-        self.targets
+        self.order_targets()
             .iter()
             .position(|target| target.map(|target| target.route) == attachment.route)
     }

@@ -107,9 +107,7 @@ fn a_stream_with_a_backlog_leaves_a_drained_gateway() {
     }
 }
 
-/// An open bug: the request that would show the fault waits behind the upload.
 #[test]
-#[should_panic(expected = "the upload has not moved")]
 fn an_upload_with_a_backlog_leaves_a_gateway_that_has_lost_the_acceptor() {
     let mut testbed = create_testbed(StreamKind::Bytes, Hedging::Off, CLIENT, SILENCE_MS);
     testbed.run_for(Duration::from_secs(20));

@@ -71,7 +71,7 @@ fn feeds_stay_fresh_when_two_gateways_fail_in_a_row() {
         assert!(age_ms <= 180, "{kind:?}: {age_ms} ms");
         assert_eq!(measure_worst_age(kind, Hedging::Permanent, &faults), 15);
         let age_ms = measure_worst_age(kind, Hedging::Off, &faults);
-        assert!((500..1000).contains(&age_ms), "{kind:?}: {age_ms} ms");
+        assert!((300..500).contains(&age_ms), "{kind:?}: {age_ms} ms");
     }
 }
 

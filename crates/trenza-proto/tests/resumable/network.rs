@@ -74,6 +74,8 @@ pub struct Network {
 
 /// A worker acknowledges a feed at multiples of this.
 const ACK_INTERVAL: Duration = Duration::from_millis(40);
+/// A link is overdue this long after its last acknowledgment.
+const PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 /// An endpoint's probes take this long to tell a gateway's failure from an outage.
 const SUSPICION_DELAY: Duration = Duration::from_millis(600);
 
@@ -286,14 +288,18 @@ impl Pipes<PipeId> for End<'_> {
         {
             pipe.last_acknowledgment = acknowledgment;
         }
+        let is_stopped = !pipe.is_acknowledging
+            && (pipe.is_silent || network.pause_ends[pipe.gateway] > network.now);
+        let silence = network.now - pipe.last_acknowledgment.0;
         Some(HopStatus {
+            overdue_duration: silence.saturating_sub(PROBE_TIMEOUT) * u32::from(is_stopped),
+            queue_delay: Duration::ZERO,
+            uses_backup: network.is_metered,
             acknowledged_offset: pipe.last_acknowledgment.1,
-            silence: network.now - pipe.last_acknowledgment.0,
+            silence,
             rtt: 2 * network.one_way_delay,
             min_rtt: 2 * network.one_way_delay,
-            is_suspected: network.now - pipe.last_acknowledgment.0 > SUSPICION_DELAY
-                && !pipe.is_acknowledging
-                && (pipe.is_silent || network.pause_ends[pipe.gateway] > network.now),
+            is_suspected: silence > SUSPICION_DELAY && is_stopped,
             is_overloaded: network.is_overloaded,
             is_metered: network.is_metered,
         })

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use trenza_proto::resumable::{Budget, Counters, Stream};
+use trenza_proto::resumable::{Budget, Counters, RouteId, RouteTable, Stream};
 
 use super::driver::{Driver, read_clock};
 use super::halves::create_halves;
@@ -46,6 +46,10 @@ pub struct ClientConfig {
     pub retried_codes: Vec<u64>,
     /// What the client's streams share.
     pub budget: BudgetLimits,
+    /// Whether the route of idle streams is probed twice a second, except on a backup link. That takes
+    /// about 1.3 GB a month. Turn it off if the gateways tell the application when the accepting
+    /// process is silent, and pass that to [`Client::report_silence`].
+    pub probes_idle_routes: bool,
 }
 
 impl ClientConfig {
@@ -57,6 +61,7 @@ impl ClientConfig {
             session_prefix: Bytes::new(),
             retried_codes: Vec::new(),
             budget: BudgetLimits::default(),
+            probes_idle_routes: true,
         }
     }
 }
@@ -81,6 +86,9 @@ struct ClientState {
     /// Replaces the class of the new attachments of failed streams, which carry no application data.
     reset_class: watch::Sender<Class>,
     drivers: Mutex<HashMap<ResumableId, Driver>>,
+    probes_idle_routes: bool,
+    /// By session. The distributed streams share the table without one.
+    route_tables: Mutex<HashMap<Option<SessionId>, Arc<RouteTable>>>,
     _tasks: JoinSet<()>,
 }
 
@@ -215,8 +223,19 @@ impl Client {
         }
     }
 
+    /// The gateway of `connection` has said that an accepting process is silent. Streams leave that
+    /// gateway if the process answers through another one first.
+    pub fn report_silence(&self, connection: &Connection) {
+        let session = self.0.session.borrow().get_session_id();
+        let _current = session.map(|id| self.find_route_table(Some(id)));
+        for table in self.0.route_tables.lock().values() {
+            table.report_silence(RouteId(connection.id()));
+        }
+    }
+
     /// Gets the [`Connection::id`] each time that a gateway resets a session request with
-    /// [`CODE_PEER_UNREACHABLE`](super::CODE_PEER_UNREACHABLE), so that the application can try another.
+    /// [`CODE_PEER_UNREACHABLE`](super::CODE_PEER_UNREACHABLE), or keeps relaying nothing while the
+    /// standby does, so that the application can try another.
     pub fn watch_unreachable(&self) -> watch::Receiver<Option<u64>> {
         self.0.unreachable.clone()
     }
@@ -267,14 +286,17 @@ impl Client {
         kind: StreamKind,
     ) -> (Sender, Receiver) {
         let shared = Arc::clone(&self.0);
-        let driver = Driver::new(Stream::open(
+        let mut stream = Stream::open(
             read_clock(),
             id,
             kind,
             shared.hedging,
             prefix,
             Arc::clone(&shared.budget),
-        ));
+        );
+        let session = (kind != StreamKind::Distributed).then_some(id.session);
+        stream.set_route_table(self.find_route_table(session));
+        let driver = Driver::new(stream);
         let (mut connections, running) = (
             shared.connections.clone(),
             shared.running_streams.subscribe(),
@@ -310,17 +332,28 @@ impl Client {
         halves
     }
 
+    /// Also forgets the tables of earlier sessions that have no streams.
+    fn find_route_table(&self, session: Option<SessionId>) -> Arc<RouteTable> {
+        let mut tables = self.0.route_tables.lock();
+        tables.retain(|other, table| *other == session || Arc::strong_count(table) > 1);
+        // A distributed stream ends at the gateway, which the link's own probes check.
+        let probes_idle_route = self.0.probes_idle_routes && session.is_some();
+        let create_table = || Arc::new(RouteTable::new(probes_idle_route));
+        Arc::clone(tables.entry(session).or_insert_with(create_table))
+    }
+
     fn start(
         endpoint: &Endpoint,
         config: ClientConfig,
         primary: watch::Receiver<Option<Connection>>,
         mut tasks: JoinSet<()>,
     ) -> Self {
+        let manager = SessionManager::new(&config);
         let (publisher, connections) = watch::channel(Connections {
             class: config.class,
+            unreachable: Some(manager.unreachable.clone()),
             ..Connections::default()
         });
-        let manager = SessionManager::new(&config);
         let (session, session_demand) = (manager.state.clone(), Arc::clone(&manager.demand));
         let unreachable = manager.unreachable.subscribe();
         let task_endpoint = endpoint.clone();
@@ -355,6 +388,8 @@ impl Client {
             running_streams: watch::Sender::new(()),
             reset_class: watch::Sender::new(config.class),
             drivers: Mutex::default(),
+            probes_idle_routes: config.probes_idle_routes,
+            route_tables: Mutex::default(),
             _tasks: tasks,
         }))
     }

@@ -3,9 +3,10 @@
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::sync::watch;
 use trenza_proto::resumable::{
     CODE_PEER_GONE, CODE_PEER_UNREACHABLE, Decoder, Frame, HopStatus, PipeError, Pipes, RouteId,
     Routes, STREAM_RESET_CODES,
@@ -109,6 +110,8 @@ pub(super) struct Connections {
     pub primary: Option<Connection>,
     pub standby: Option<Connection>,
     pub class: Class,
+    /// Gets the ID of a connection whose gateway does not reach the accepting process.
+    pub unreachable: Option<watch::Sender<Option<u64>>>,
 }
 
 impl Connections {
@@ -200,6 +203,22 @@ impl Pipes<Pipe> for TaskPipes<'_> {
         self.connections.find_worker().is_some_and(|worker| {
             worker.update(|state, now| state.endpoint.replace_refusing_standby(now))
         })
+    }
+
+    fn replace_route(&mut self, route: RouteId) {
+        if let Some(unreachable) = &self.connections.unreachable {
+            unreachable.send_replace(Some(route.0));
+        }
+    }
+
+    fn demote_gateway(&mut self, route: RouteId) {
+        if let Some(Connection(shared)) = self.connections.find_connection(route) {
+            (shared.worker).update(|state, now| state.endpoint.demote_gateway(now, shared.handle));
+        }
+    }
+
+    fn waker(&self) -> &Waker {
+        self.context.waker()
     }
 
     fn is_stalled(&mut self, route: RouteId) -> bool {

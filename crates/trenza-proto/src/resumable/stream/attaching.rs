@@ -10,8 +10,8 @@ use crate::resumable::backlog::Backlog;
 use crate::resumable::detector::Detector;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
 use crate::resumable::{
-    Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, Hedging, PipeError, Pipes, Rejection,
-    RouteId, Routes, StreamError,
+    Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, PipeError, Pipes, Rejection, RouteId,
+    Routes, StreamError,
 };
 
 /// Beyond this number the oldest attachment is closed. Those through a paused gateway accumulate.
@@ -91,6 +91,8 @@ impl<P> Stream<P> {
             .as_ref()
             .and_then(|router| router.find_obsolete(&self.attachments))
         {
+            // The route has not failed, so it can be used again at once.
+            self.attachments[index].is_established = true;
             self.close_attachment(now, pipes, index);
         }
         self.close_unused_report_attachment(pipes);
@@ -324,8 +326,7 @@ impl<P> Stream<P> {
         sequence: u64,
         send_offset: u64,
     ) -> Attachment<P> {
-        let is_hedged = self.hedger.mode() != Hedging::Off;
-        let detector = Detector::new(pipes.get_hop_status(&pipe), is_hedged);
+        let detector = Detector::new(pipes.get_hop_status(&pipe));
         let mut attachment =
             Attachment::new(pipe, detector, sequence, send_offset, &self.budget.counters);
         attachment.send_limit = match self.is_peer_distributed() {

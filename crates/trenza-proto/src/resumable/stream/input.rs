@@ -26,6 +26,10 @@ impl<P> Stream<P> {
             match pipes.read(&mut attachment.pipe, buffer) {
                 Ok(0) => index += 1,
                 Ok(length) => {
+                    let check = (self.router.as_ref()).and_then(|router| router.check.as_ref());
+                    if let Some((check, route)) = check.zip(attachment.route) {
+                        check.member.record_input(now, route);
+                    }
                     if !self.handle_input(now, index, &buffer[..length]) {
                         self.close_attachment(now, pipes, index);
                     }

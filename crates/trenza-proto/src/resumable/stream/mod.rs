@@ -3,9 +3,10 @@
 mod attaching;
 mod confirmation;
 mod duplicate_backlog;
-mod failover;
+mod hedges;
 mod input;
 mod output;
+mod probing;
 mod report_attachment;
 mod snapshot;
 
@@ -112,6 +113,7 @@ impl<P> Stream<P> {
         stream.receive.has_many_senders = kind == StreamKind::Distributed;
         stream.confirmation_time = now;
         stream.router = Some(Box::new(Router::new(now, prefix, hedging != Hedging::Off)));
+        stream.set_route_table(Arc::default());
         stream
     }
 

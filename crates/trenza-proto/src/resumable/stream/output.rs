@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use super::probing::PROBE_DELAY;
 use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::attachment::{Attachment, find_primary};
@@ -20,8 +21,6 @@ const HEDGED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const DEFAULT_REPORT_INTERVAL: Duration = Duration::from_millis(2500);
 /// The interval of reports for a byte stream whose writer an exhausted budget would block.
 const BACKLOG_REPORT_INTERVAL: Duration = Duration::from_millis(10);
-/// A request that detects faults waits at most this long for a write whose packet it can share.
-const REQUEST_DELAY: Duration = Duration::from_millis(30);
 /// On a metered link, a report follows this long after a standby's request or answer. Its packet repeats
 /// the previous one, whose loss would cost a failover another round trip.
 const REPETITION_DELAY: Duration = Duration::from_millis(50);
@@ -43,9 +42,14 @@ impl<P> Stream<P> {
         self.discard_reset_bytes(now, pipes);
         let output_timeout = loop {
             self.expire_datagrams(now, pipes);
+            self.follow_route_table(now, pipes);
             self.update_attachments(now, pipes);
             let selection = self.select_attachments(now, pipes);
-            if self.handle_overdue_primary(now, pipes) {
+            if self.check_route(now, pipes) {
+                continue;
+            }
+            if let Some(index) = self.find_replaced_primary() {
+                self.close_attachment(now, pipes, index);
                 continue;
             }
             if let Some(index) = self.find_duplicate_backlog(selection) {
@@ -109,7 +113,7 @@ impl<P> Stream<P> {
     }
 
     fn select_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Selection {
-        if self.phase != Phase::Open || !self.detects_faults() {
+        if self.phase != Phase::Open || self.hedger.mode() == Hedging::Off {
             return Selection {
                 primary: find_primary(&self.attachments),
                 hedge: None,
@@ -161,7 +165,6 @@ impl<P> Stream<P> {
             .iter()
             .map(|attachment| &attachment.detector);
         if self.router.is_some()
-            && self.hedger.mode() != Hedging::Off
             && let Some(hop) = detectors
                 .max_by_key(|detector| detector.hop_time())
                 .and_then(|detector| detector.hop())
@@ -193,7 +196,7 @@ impl<P> Stream<P> {
         index: usize,
         selection: Selection,
     ) -> Result<(), PipeError> {
-        let detects_faults = self.detects_faults();
+        let is_hedged = self.hedger.mode() != Hedging::Off;
         loop {
             self.attachments[index].flush(pipes)?;
             if self.attachments[index].is_blocked() {
@@ -205,7 +208,7 @@ impl<P> Stream<P> {
                 attachment.release_spare_capacity();
                 return Ok(());
             }
-            if detects_faults {
+            if is_hedged {
                 attachment
                     .detector
                     .record_write(now, attachment.get_queued_offset());
@@ -243,6 +246,13 @@ impl<P> Stream<P> {
         let attachment = &mut self.attachments[index];
         if has_requested {
             attachment.queue_request(now);
+        }
+        let check = (self.router.as_mut()).and_then(|router| router.check.as_mut());
+        if let Some((check, route)) = check
+            .zip(attachment.route)
+            .filter(|_| attachment.is_blocked())
+        {
+            check.record_write(now, route, has_requested);
         }
         if needs_repetition {
             attachment.report_time = attachment.report_time.min(now + REPETITION_DELAY);
@@ -358,20 +368,12 @@ impl<P> Stream<P> {
         };
         let interval = interval.min(self.get_datagram_report_interval());
         let delay = if interval < DEFAULT_REPORT_INTERVAL {
-            interval.min(REQUEST_DELAY)
+            interval.min(PROBE_DELAY)
         } else {
             interval
         };
         let time = attachment.compute_request_time(&self.send, interval, delay);
-        // No hop follows a distributed stream's node, so the acknowledgments of its writes check that node.
-        let is_checked_by_writes = self.kind == StreamKind::Distributed
-            && self.hedger.mode() != Hedging::Off
-            && !self.has_slow_link()
-            && !attachment.has_received_since_request();
-        match self.router.is_some() && !is_checked_by_writes {
-            true => time.min(attachment.compute_flow_check_time(REQUEST_DELAY)),
-            false => time,
-        }
+        time.min(self.compute_probe_time(index))
     }
 
     fn compute_output_timeout(&self, now: Instant, selection: Selection) -> Instant {
@@ -385,7 +387,7 @@ impl<P> Stream<P> {
                     .min(attachment.report_time)
                     .min(self.compute_request_time(index));
             }
-            if self.router.is_some() || self.detects_faults() && self.attachments.len() > 1 {
+            if self.hedger.mode() != Hedging::Off && self.attachments.len() > 1 {
                 timeout = timeout.min(attachment.detector.next_timeout());
             }
         }

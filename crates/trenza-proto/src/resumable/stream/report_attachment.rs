@@ -4,7 +4,8 @@
 //! uplink would stop the downlink. Both ends send updates on every attachment, and this one has no
 //! data. The standby attachment of a hedged stream has the same effect, if there is a second gateway.
 //!
-//! The answer that confirms a stream after a pause would wait behind a backlog too.
+//! The answer that confirms a stream after a pause, and the probes of its route, would wait behind a
+//! backlog too.
 
 use super::{Phase, Stream};
 use crate::Instant;
@@ -18,7 +19,9 @@ impl<P> Stream<P> {
         if self.may_have_report_attachment()
             && self.kind != StreamKind::Distributed
             && self.phase == Phase::Open
-            && (self.needs_report_attachment() || self.is_confirmation_delayed())
+            && (self.needs_report_attachment()
+                || self.is_confirmation_delayed()
+                || self.attachments.iter().any(|each| each.is_request_delayed))
             && let [primary] = &mut self.attachments[..]
             && let Some(route) = primary.route.filter(|_| primary.is_established)
             && !std::mem::replace(&mut primary.has_report_attachment, true)

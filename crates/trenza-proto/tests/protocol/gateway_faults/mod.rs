@@ -3,6 +3,7 @@
 mod choice;
 mod peer_end;
 mod pipes;
+mod route_table;
 mod testbed;
 
 use std::time::Duration;
@@ -200,12 +201,6 @@ fn assert_stalls_after_two_faults(class: Class, limit: Duration) {
 #[test]
 fn streams_continue_on_a_third_gateway_when_the_primary_and_the_standby_fail() {
     assert_stalls_after_two_faults(Class::Realtime, get_recovery_bound(30));
-    assert_stalls_after_two_faults(Class::Standard, milliseconds(3500));
-}
-
-#[test]
-#[should_panic(expected = "has stalled for")]
-fn known_issue_standard_streams_leave_two_failed_gateways_within_the_bound() {
     assert_stalls_after_two_faults(Class::Standard, get_recovery_bound(30));
 }
 
@@ -236,13 +231,7 @@ fn assert_video_stalls(fault: Fault, limit: Duration) {
 #[test]
 fn video_leaves_a_failed_gateway_before_the_verdict() {
     assert_video_stalls(Fault::Crash, SECOND);
-    assert_video_stalls(Fault::Isolation, 2 * SECOND);
-}
-
-#[test]
-#[should_panic(expected = "has stalled for")]
-fn known_issue_video_leaves_an_isolated_gateway_within_the_bound() {
-    assert_video_stalls(Fault::Isolation, get_recovery_bound(30));
+    assert_video_stalls(Fault::Isolation, SECOND);
 }
 
 #[test]

@@ -123,6 +123,11 @@ impl Pipes<Pipe> for NetworkPipes {
         (self.network.client).replace_refusing_standby(self.network.instant())
     }
 
+    fn demote_gateway(&mut self, route: RouteId) {
+        let handle = self.connections[route.0 as usize];
+        (self.network.client).demote_gateway(self.network.instant(), handle);
+    }
+
     fn open(&mut self, route: RouteId) -> Option<Pipe> {
         let handle = self.connections[route.0 as usize];
         let mut connection = self.network.borrow_client(handle);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use trenza_proto::resumable::{
-    Budget, Counters, Decoder, Frame, Hedging, PipeError, Pipes, ResumableId, RouteId, Routes,
-    SessionId, Stream, StreamKind,
+    Budget, Counters, Decoder, Frame, Hedging, PipeError, Pipes, ResumableId, RouteId, RouteTable,
+    Routes, SessionId, Stream, StreamKind,
 };
 use trenza_proto::{Class, ConnectionEvent, DialId, Direction, Event, Instant};
 
@@ -52,16 +52,21 @@ impl Flow {
             let data = Vec::from_iter((self.written_length..end).map(get_byte));
             self.written_length += stream.write(Instant::ZERO + now, &data).unwrap() as u64;
         }
+        self.measure_wait(now);
+        self.start_time + self.interval * count
+    }
+
+    fn measure_wait(&mut self, now: Duration) {
         let read_count = (self.read_length / self.message_length) as u32;
         let age = now.saturating_sub(self.start_time + self.interval * read_count);
         self.worst_age = self.worst_age.max(age);
         self.worst_stall = self.worst_stall.max(age.min(now - self.last_read_time));
-        self.start_time + self.interval * count
     }
 
     fn read_messages(&mut self, now: Duration, stream: &mut Stream<Pipe>) {
         let mut buffer = [0; 4096];
         while let Poll::Ready(result) = stream.read(&mut buffer) {
+            self.measure_wait(now);
             for byte in &buffer[..result.unwrap().unwrap()] {
                 assert_eq!(*byte, get_byte(self.read_length));
                 self.read_length += 1;
@@ -136,14 +141,16 @@ impl Testbed {
             session: SessionId([7; 16]),
             number: 0,
         };
-        self.streams[0] = Some(Stream::open(
+        let mut stream = Stream::open(
             self.network().instant(),
             id,
             StreamKind::Bytes,
             hedging,
             Bytes::from_static(&[0; PREFIX_LENGTH]),
             create_budget(&self.counters),
-        ));
+        );
+        stream.set_route_table(Arc::new(RouteTable::new(true)));
+        self.streams[0] = Some(stream);
     }
 
     /// Starts to send messages of `lengths` bytes on the uplink and the downlink.
