@@ -42,9 +42,12 @@ fn assert_early_move(testbed: &Testbed, connection: &Connection, deliver: impl F
     )));
     let log_length = testbed.gateways[index].read_log().len();
     deliver();
+    // The streams move first, and their forward follows.
+    wait_until("the forward's move", || {
+        (testbed.find_gateway(0, Service::Records)).is_ok_and(|other| other != index)
+    });
     let log = &testbed.gateways[index].read_log()[log_length..];
     assert!(!log.contains("connector unreachable"), "{log}");
-    assert_ne!(testbed.find_gateway(0, Service::Records).unwrap(), index);
     run_successfully(Command::new("nft").arg("delete table inet test"));
 }
 

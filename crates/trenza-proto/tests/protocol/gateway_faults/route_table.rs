@@ -85,12 +85,13 @@ fn busy_idle_and_backlogged_streams_leave_a_failed_route_within_the_bound_at_any
 }
 
 #[test]
-fn no_stream_moves_when_its_modem_slows_down_or_loses_coverage() {
+fn streams_rarely_move_when_their_lossy_modem_slows_down_or_loses_coverage() {
     let loads = [
         (Class::Standard, [200, 200]),
         (Class::Bulk, [6000, 0]),
         (Class::Bulk, [0, 6000]),
     ];
+    let mut moved_count = 0;
     for (class, lengths) in loads {
         for (seed, kbit_s) in (0..24).zip([0, 0, 16, 40, 64, 128, 250, 1000].into_iter().cycle()) {
             let mut setup = Setup::new([build_link(10_000, 30, 1.0)], 3, 1);
@@ -108,12 +109,11 @@ fn no_stream_moves_when_its_modem_slows_down_or_loses_coverage() {
                 network.set_black_hole(0, is_black_hole);
                 testbed.run_for(8 * SECOND);
             }
-            let move_count = testbed.counters.stats().move_count;
-            if move_count > 0 {
-                println!("MOVE {class:?} {lengths:?}, seed {seed}, {kbit_s} kbit/s");
-            }
+            moved_count += u32::from(testbed.counters.stats().move_count > 0);
         }
     }
+    // A burst of losses on the old route looks like its failure, and the stream then returns.
+    assert!(moved_count <= 2, "{moved_count} of 72 streams have moved");
 }
 
 #[test]
