@@ -51,6 +51,9 @@ impl ConnectionRef<'_> {
             is_suspected: links.peers.get(link.peer())?.is_suspected,
             is_overloaded: (links.list_peer_links(link.peer()))
                 .any(|link| link.overload.was_recently_severe(now)),
+            is_other_overloaded: (links.iter()).any(|(_, other)| {
+                other.peer() != link.peer() && other.overload.was_recently_severe(now)
+            }),
             is_metered: self.realtime_status().uses_backup,
         })
     }

@@ -305,6 +305,7 @@ mod tests {
             min_rtt: Duration::from_millis(30),
             is_suspected: false,
             is_overloaded: false,
+            is_other_overloaded: false,
             is_metered: false,
             overdue_duration: Duration::ZERO,
             queue_delay: Duration::ZERO,

@@ -51,6 +51,8 @@ pub struct HopStatus {
     pub is_suspected: bool,
     /// Whether the server of the pipe's connection has reported a long input queue in the last seconds.
     pub is_overloaded: bool,
+    /// The same for any other server of the endpoint.
+    pub is_other_overloaded: bool,
     /// Whether `realtime` data uses a backup link, which may be billed by volume.
     pub is_metered: bool,
     /// Whether no regular link that permits the pipe's class works.

@@ -28,13 +28,14 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// after an outage of the links both recover at about the same time.
 const GRACE_PERIOD: RangeInclusive<Duration> =
     Duration::from_millis(60)..=Duration::from_millis(300);
-/// The grace period of a slow route, or against an overloaded one. A queue can drain in it.
+/// The grace period of a slow route, in which a queue can drain.
 const QUEUE_GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// An overloaded route wins only against a gateway that has been silent for this long.
-const OVERLOAD_SILENCE: Duration = Duration::from_millis(700);
-/// The least time between the starts of two comparisons, and the same after a queue was the reason.
+/// How long a silence, and any other fault, must last before a gateway that reports a queue is probed.
+/// A stream would gain little there, and the probes of a fleet would prolong the queue.
+const OVERLOAD_SILENCE_DELAY: Duration = Duration::from_millis(350);
+const OVERLOAD_FAULT_DELAY: Duration = Duration::from_secs(1);
+/// The least time between the starts of two comparisons.
 const COMPARISON_INTERVAL: Duration = Duration::from_millis(600);
-const QUEUE_COMPARISON_INTERVAL: Duration = Duration::from_secs(5);
 /// A fault is examined again after a quarter of its duration, within this range.
 const FAULT_CHECK_INTERVAL: RangeInclusive<Duration> =
     Duration::from_millis(50)..=Duration::from_secs(2);
@@ -320,19 +321,26 @@ impl RouteCheck {
         fault: Fault,
         attachment: &mut Attachment<P>,
     ) -> bool {
-        if !self.member.start_comparison(now) {
-            return false;
+        let is_other_overloaded = self.hop.is_some_and(|hop| hop.is_other_overloaded);
+        let delay = match fault {
+            Fault::Slow if is_other_overloaded => return self.end_comparison(),
+            Fault::Slow => OVERLOAD_FAULT_DELAY,
+            _ if !is_other_overloaded => Duration::ZERO,
+            Fault::Silent => OVERLOAD_SILENCE_DELAY,
+            Fault::NotRelaying => OVERLOAD_FAULT_DELAY,
+        };
+        if self.fault_start.is_none_or(|start| now < start + delay) {
+            return self.end_comparison();
+        }
+        if !self.member.start_comparison(now, fault == Fault::Slow) {
+            return self.end_comparison();
         }
         tracing::debug!(?self.route, ?fault, "route comparison");
-        let has_queue = fault == Fault::Slow || self.hop.is_some_and(|hop| hop.is_overloaded);
         self.comparison = Some(Comparison {
             fault,
             start_time: now,
             decision_time: Instant::NEVER,
-            next_start_time: match has_queue && fault != Fault::Silent {
-                true => now + QUEUE_COMPARISON_INTERVAL,
-                false => now + COMPARISON_INTERVAL,
-            },
+            next_start_time: now + COMPARISON_INTERVAL,
         });
         // The gateway's report ends with the next answer, for which an idle route has to be asked.
         attachment.needs_probe |=
@@ -421,11 +429,6 @@ impl RouteCheck {
                 None
             }
             Fault::Slow => Some(QUEUE_GRACE_PERIOD),
-            Fault::NotRelaying if is_overloaded => Some(QUEUE_GRACE_PERIOD),
-            Fault::Silent if is_overloaded => {
-                let silence = self.hop.map_or(Duration::ZERO, |hop| hop.silence);
-                Some(OVERLOAD_SILENCE.saturating_sub(silence))
-            }
             _ => Some((*GRACE_PERIOD.start() + lateness / 2).min(*GRACE_PERIOD.end())),
         }
     }

@@ -20,6 +20,8 @@ use crate::Instant;
 const RETURN_DELAY: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(60);
 /// A loss counts as repeated within this time of the route's earliest return.
 const LOSS_MEMORY: Duration = Duration::from_secs(30);
+/// The least time between two comparisons of a route that is only slow, as all are behind a full modem.
+const SLOW_COMPARISON_INTERVAL: Duration = Duration::from_secs(15);
 /// The primary, the standby, and the two that they replace during a move.
 const MAX_ROUTE_COUNT: usize = 4;
 
@@ -40,6 +42,7 @@ struct State {
     /// The stream that is comparing its route with the others.
     comparing_stream: Option<ResumableId>,
     next_comparison_time: Instant,
+    next_slow_comparison_time: Instant,
     /// The latest loss. It stays after its route's return, to count repetitions.
     loss: Option<Loss>,
 }
@@ -157,10 +160,15 @@ impl TableMember {
     }
 
     /// Returns whether this stream may compare its route with the others now.
-    pub fn start_comparison(&self, now: Instant) -> bool {
+    pub fn start_comparison(&self, now: Instant, is_only_slow: bool) -> bool {
         let mut state = self.table.lock_state();
-        now >= state.next_comparison_time
-            && *state.comparing_stream.get_or_insert(self.id) == self.id
+        let may_start = now >= state.next_comparison_time
+            && (!is_only_slow || now >= state.next_slow_comparison_time)
+            && *state.comparing_stream.get_or_insert(self.id) == self.id;
+        if may_start && is_only_slow {
+            state.next_slow_comparison_time = now + SLOW_COMPARISON_INTERVAL;
+        }
+        may_start
     }
 
     /// No stream starts another comparison before `next_time`.

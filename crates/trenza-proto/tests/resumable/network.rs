@@ -301,6 +301,7 @@ impl Pipes<PipeId> for End<'_> {
             min_rtt: 2 * network.one_way_delay,
             is_suspected: silence > SUSPICION_DELAY && is_stopped,
             is_overloaded: network.is_overloaded,
+            is_other_overloaded: network.is_overloaded,
             is_metered: network.is_metered,
         })
     }
