@@ -117,7 +117,7 @@ impl<P> Stream<P> {
         let (probe_time, interval) = check.get_probe_schedule();
         let attachment = &self.attachments[primary];
         // No hop follows a distributed stream's node, so the acknowledgments of its writes check that node.
-        let is_checked_by_writes = self.kind == StreamKind::Distributed && !self.has_slow_link();
+        let is_checked_by_writes = self.kind == StreamKind::Distributed;
         let has_unprobed_data = !is_checked_by_writes
             && attachment.sent_position() > self.send.confirmed_position()
             && (index != primary || attachment.has_sent_after(probe_time));
