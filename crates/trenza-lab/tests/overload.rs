@@ -117,8 +117,9 @@ fn known_issue_no_flow_stalls_during_an_upstream_overload() {
 
 /// The node's packets per second from 110 to 120 s. A `fault` lies between 90 and 100 s. No flow may
 /// stall in that window, or from 80 s, when all have connected, until the fault.
-fn measure_final_packet_rate(packet_limit: u32, fault: Option<&str>) -> f64 {
+fn measure_final_packet_rate(packet_limit: u32, fault: Option<&str>, seed_offset: u64) -> f64 {
     let mut scenario = load_scenario("regressions/pause_behind_a_packet_limit.toml");
+    scenario.seed += seed_offset;
     (scenario.warmup_s, scenario.duration_s) = (110.0, 120.0 + scenario.drain_s);
     scenario.node_limit.as_mut().unwrap().packets_per_s = packet_limit;
     scenario.faults = Vec::from_iter(fault.map(|fault| toml::from_str(fault).unwrap()));
@@ -131,9 +132,9 @@ fn measure_final_packet_rate(packet_limit: u32, fault: Option<&str>) -> f64 {
 }
 
 /// Applies `fault` to a node that is 72% busy.
-fn check_packet_rate_returns(fault: &str) {
-    let steady_rate = measure_final_packet_rate(1_000_000, None);
-    let rate = measure_final_packet_rate((steady_rate / 0.72) as u32, Some(fault));
+fn check_packet_rate_returns(fault: &str, seed_offset: u64) {
+    let steady_rate = measure_final_packet_rate(1_000_000, None, seed_offset);
+    let rate = measure_final_packet_rate((steady_rate / 0.72) as u32, Some(fault), seed_offset);
     assert!(
         rate < 1.1 * steady_rate,
         "rate = {rate}, steady_rate = {steady_rate}"
@@ -144,13 +145,20 @@ fn check_packet_rate_returns(fault: &str) {
 fn packet_rate_returns_to_its_earlier_level_after_a_pause() {
     check_packet_rate_returns(
         "kind = 'node_pause' \n at_s = 98 \n duration_s = 1.5 \n node_index = 0",
+        0,
     );
 }
 
 #[test]
 #[should_panic(expected = "FAIL promise recovery_violation_count 110-120 s")]
 fn known_issue_packet_rate_returns_to_its_earlier_level_after_an_outage() {
-    check_packet_rate_returns("kind = 'black_hole' \n at_s = 90 \n duration_s = 10");
+    // The overload has two stable states, and some seeds reach the good one.
+    for seed_offset in 0..8 {
+        check_packet_rate_returns(
+            "kind = 'black_hole' \n at_s = 90 \n duration_s = 10",
+            seed_offset,
+        );
+    }
 }
 
 /// Runs 16 vehicles with a feed, video and uploads against a node that carries `CAPACITY_KBIT_S` for
