@@ -1,6 +1,7 @@
 //! `trenza agent`: the vehicle's end of the tunnel.
 
 mod dialer;
+mod failover;
 mod forward;
 mod report;
 mod subscription;

@@ -5,6 +5,7 @@ mod connection;
 mod drain;
 mod errors;
 mod listeners;
+mod liveness;
 mod node_id;
 mod plain_receiver;
 mod snapshot;
@@ -67,6 +68,7 @@ pub struct ConnectorArguments {
 /// What all connections of a connector share.
 struct ConnectorContext {
     instance: InstanceId,
+    liveness_port: Option<u16>,
     services: Arc<Services>,
     tunnel: Option<Arc<Tunnel>>,
     acceptor: Acceptor,
@@ -118,6 +120,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     let instance = (predecessor.as_ref()).map_or_else(rand::random, |(_, each)| each.instance);
     let context = Arc::new(ConnectorContext {
         instance: InstanceId(instance),
+        liveness_port: liveness::spawn_listener(&config, InstanceId(instance)),
         streams: StreamTable::new(&services),
         waiting_streams: WaitingStreams::default(),
         drain: CancellationToken::new(),

@@ -120,6 +120,7 @@ async fn serve(
             DialSettings {
                 credentials: credentials.clone(),
                 transport: server_config.transport.clone(),
+                site: config.site.clone(),
                 key_log,
                 expiring_peers,
                 notices: Arc::clone(&services.notices),
@@ -244,10 +245,10 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
 impl Node {
     fn replace_services(&self, config: &GatewayConfig) {
         let (mut direct, mut behind_connectors) = (Vec::new(), Vec::new());
-        let tunnel = config.tunnel.as_ref().map(|tunnel| ConnectorServiceConfig {
-            name: Name::tunnel(),
-            connectors: tunnel.connectors.clone(),
-        });
+        let tunnel = config
+            .tunnel
+            .as_ref()
+            .map(|tunnel| ConnectorServiceConfig::new(Name::tunnel(), tunnel.connectors.clone()));
         behind_connectors.extend(&tunnel);
         for config in &config.services {
             match config {

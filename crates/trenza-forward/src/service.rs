@@ -12,6 +12,7 @@ mod reachability;
 mod read_delay;
 mod snapshot;
 mod socket_limit;
+mod state_exchange;
 mod state_table;
 mod udp_flow;
 
@@ -41,7 +42,8 @@ use self::reachability::wait_until_unreachable;
 use self::read_delay::ReadDelay;
 pub use self::snapshot::{RelaySocket, SocketSnapshot};
 use self::socket_limit::{SocketLimit, SocketPermit};
-pub use self::state_table::StateSource;
+pub use self::state_exchange::{export_states, import_states};
+pub use self::state_table::{StateSource, Topic};
 use crate::relay::dialer::{ServiceDialer, UdpSources, WindowSlot, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::tcp::ProgramSocket;

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use socket2::TcpKeepalive;
 use trenza::TransportConfig;
 use trenza_proto::CongestionAlgorithm;
 
@@ -20,11 +21,18 @@ pub const CLOSE_CODE_UPGRADING: u64 = 2;
 /// How often a connector sends an empty datagram to each gateway that watches it.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Keeps a firewall's state of a connection to the `liveness_port`, and ends one whose peer is gone.
+pub const LIVENESS_KEEPALIVE: TcpKeepalive = TcpKeepalive::new().with_time(Duration::from_secs(60));
+
 /// The network between a gateway and a connector has no losses of coverage, so the timeout is short.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// What a gateway buffers for a stream whose vehicle is slow. It allows 1 Gbit/s at 2 ms RTT.
 pub const STREAM_WINDOW: u64 = 256 << 10;
 const MAX_STREAM_COUNT: u64 = 1 << 20;
+
+/// For the classes below `realtime` between two sites. It keeps the queue short that the feeds'
+/// connections share (journal/links-between-sites.md).
+pub const WAN_CONGESTION: CongestionAlgorithm = CongestionAlgorithm::Model;
 
 /// Adapts `transport` to connections that carry the streams of many vehicles.
 pub fn adapt_transport(transport: TransportConfig) -> TransportConfig {
@@ -45,11 +53,21 @@ pub fn adapt_transport(transport: TransportConfig) -> TransportConfig {
 #[serde(rename_all = "snake_case", tag = "type")]
 pub enum GatewayRequest {
     /// The connector answers with an [`Announcement`], and with another at each change.
-    Watch,
+    Watch(WatchOptions),
     /// The stream is the connection's [`ControlStream`](crate::protocol::ControlStream).
     Control,
     /// The rest of the stream is that of a vehicle's stream.
     Relay(RelayHeader),
+}
+
+/// Each connection starts with a [`GatewayRequest::Watch`], so these apply to the connection.
+#[derive(Debug, Default, Deserialize, Serialize)]
+#[serde(default)]
+pub struct WatchOptions {
+    /// Whether both ends use [`WAN_CONGESTION`].
+    pub is_wan: bool,
+    /// Whether the gateway wants delay notices only for the vehicles that its control stream names.
+    pub follows_vehicles: bool,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -82,6 +100,10 @@ pub struct Announcement {
     pub instance: InstanceId,
     /// The connector's services, without those that have refused a connection lately.
     pub available_services: Vec<Name>,
+    /// A TCP port at the connector's address. It sends the instance ID on each connection and keeps
+    /// that open, so only the end of the process closes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub liveness_port: Option<u16>,
 }
 
 /// A stream between a vehicle and a gateway.

@@ -9,6 +9,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::InstanceId;
+
 /// Longest message in bytes, without its length prefix.
 pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
 
@@ -18,6 +20,8 @@ pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
 pub enum Capability {
     /// [`Message::Subscribe`], [`Message::Probe`] and their answers.
     ServiceStates,
+    /// [`Message::QueryConnector`] and its answers.
+    ConnectorReports,
     /// A capability of a later release.
     #[serde(other)]
     Unknown,
@@ -32,11 +36,18 @@ pub enum Message {
         /// What the sender handles.
         capabilities: BTreeSet<Capability>,
     },
-    /// An agent asks for the state of a service, and of its own feed to that service. A connector
-    /// sends all states without it.
+    /// An agent asks for the state of a service, and of its own feed to that service.
     Subscribe {
         /// The service's name.
         service: String,
+    },
+    /// A gateway names the vehicles whose feed states and delay notices it needs. A connector sends
+    /// the states of its services without it.
+    FollowVehicles {
+        /// They have connected a `realtime` forward.
+        added: Vec<String>,
+        /// They have none any more.
+        removed: Vec<String>,
     },
     /// Replaces the previous state of `subject`.
     State {
@@ -60,6 +71,16 @@ pub enum Message {
         /// `None` if that is unknown.
         is_accepting: Option<bool>,
     },
+    /// An agent asks a gateway for a [`Message::Connector`], and for another at each change. A stream
+    /// follows only the instance of its latest query.
+    QueryConnector {
+        /// The service's name.
+        service: String,
+        /// The connector's process.
+        instance: InstanceId,
+    },
+    /// What the gateway has measured of that process.
+    Connector(ConnectorReport),
     /// A message of a later release. [`Decoder`] never returns it.
     #[serde(other)]
     Unknown,
@@ -71,6 +92,38 @@ impl Message {
         let json = serde_json::to_vec(self).expect("every message has a JSON form");
         [&(json.len() as u32).to_be_bytes(), &json[..]].concat()
     }
+}
+
+/// One gateway's view of one connector process.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct ConnectorReport {
+    #[serde(flatten)]
+    pub state: ConnectorState,
+    /// Whether the process does not answer, and another connector of the service does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_alternative: bool,
+    /// Whether a query has caused the report, rather than a change.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_answer: bool,
+}
+
+/// Whether a gateway hears a connector process, best first.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case", tag = "state")]
+pub enum ConnectorState {
+    Answering,
+    /// It has missed several heartbeats.
+    Silent {
+        /// What remains of the service's `failover_timeout_ms`. Reaching 0 counts as a change.
+        failover_in_ms: u32,
+    },
+    /// It is silent, and its port draws ICMP errors. A filter in front of this gateway looks the same.
+    PortClosed,
+    /// It has closed its connection or its TCP socket, or another process answers at its address.
+    Ended,
+    /// The gateway has never heard it. A state of a later release is decoded as this one.
+    #[serde(other)]
+    Unknown,
 }
 
 /// What a [`ServiceState`] describes.
@@ -220,6 +273,7 @@ mod tests {
             HELLO,
             r#"{"type":"site","name":"east","nodes":[1,2]}"#,
             r#"{"type":"state","subject":{"service":"a","port":1},"state":"paused","age_ms":1}"#,
+            r#"{"type":"connector","state":"migrating","target":"west","is_answer":true}"#,
         ]);
         let expected = [
             Message::Hello {
@@ -229,6 +283,11 @@ mod tests {
                 subject: Subject::new("a", None),
                 state: Some(ServiceState::Unverified),
             },
+            Message::Connector(ConnectorReport {
+                state: ConnectorState::Unknown,
+                has_alternative: false,
+                is_answer: true,
+            }),
         ];
         assert_eq!(messages.unwrap(), expected);
     }
@@ -254,6 +313,11 @@ mod tests {
         expected.extend(ServiceState::VARIANTS.iter().map(|state| Message::State {
             subject: Subject::new("monitor", Some("ambulance-001")),
             state: Some(*state),
+        }));
+        expected.push(Message::Connector(ConnectorReport {
+            state: ConnectorState::Silent { failover_in_ms: 7 },
+            has_alternative: true,
+            is_answer: false,
         }));
         let bytes = Vec::from_iter(expected.iter().flat_map(Message::encode));
         for seed in 0..200 {

@@ -41,14 +41,21 @@ pub enum Request {
     /// The stream carries the datagrams of one UDP source.
     Udp(UdpRequest),
     /// The stream asks a connector of the service for a session of resumable streams.
-    Session { service: Name, class: ClassName },
+    Session {
+        service: Name,
+        class: ClassName,
+        /// Selects a connector by its position in the vehicle's ranking of their addresses, whatever
+        /// its state. The gateway holds the request while it reaches only others.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        index: Option<u8>,
+    },
     /// The stream is an attachment of a resumable stream whose session `instance` has issued.
     Attach {
         service: Name,
         class: ClassName,
         instance: InstanceId,
     },
-    /// The stream is the connection's [`ControlStream`], and replaces any earlier one.
+    /// The stream is a [`ControlStream`]. Forwards that share a connection each open their own.
     Control { class: ClassName },
     /// The stream carries one file.
     Upload(Manifest),
@@ -68,7 +75,7 @@ impl Request {
         match self {
             Self::Tcp { service, class }
             | Self::Udp(UdpRequest { service, class, .. })
-            | Self::Session { service, class }
+            | Self::Session { service, class, .. }
             | Self::Attach { service, class, .. } => Some((service, *class)),
             _ => None,
         }
@@ -228,5 +235,5 @@ pub async fn read_message<T: DeserializeOwned>(
 }
 
 /// A random value that identifies one connector process, whatever address it is reached at.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct InstanceId(#[serde(with = "hex")] pub [u8; 8]);

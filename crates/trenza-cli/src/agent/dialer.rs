@@ -36,7 +36,7 @@ const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 pub struct Dialer {
     /// What the connection is for, in logs.
     purpose: String,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     pub class: Class,
     /// `None` for the uploads.
     target: Option<Target>,

@@ -26,6 +26,7 @@ pub use self::feed::FeedSample;
 use self::feed::FeedState;
 use self::service_state::ServiceStates;
 use super::dialer::Dialer;
+use super::failover::Failover;
 use crate::config::{ForwardConfig, Protocol};
 
 pub struct Forward {
@@ -37,6 +38,7 @@ pub struct Forward {
     drain: CancellationToken,
     /// Has the listener's task until the drain is complete.
     tcp_listeners: TaskTracker,
+    failover: Arc<Failover>,
     shutdown: CancellationToken,
     /// The TCP connections on plain streams.
     plain_streams: TaskTracker,
@@ -53,6 +55,7 @@ impl Forward {
         state_directory: &Path,
     ) -> Result<Arc<Self>> {
         let client = resumable::create_client(config, &dialer)?;
+        let failover = Failover::spawn(config, &dialer, &client);
         let create = |listen| {
             Arc::new(Self {
                 config: ForwardConfig {
@@ -63,6 +66,7 @@ impl Forward {
                 client,
                 drain: CancellationToken::new(),
                 tcp_listeners: TaskTracker::new(),
+                failover,
                 shutdown: CancellationToken::new(),
                 plain_streams: TaskTracker::new(),
                 counters: Arc::default(),

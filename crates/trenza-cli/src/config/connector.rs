@@ -1,7 +1,7 @@
 //! `connector.toml`.
 
 use std::net::SocketAddr;
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroU16};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -21,6 +21,8 @@ pub struct ConnectorConfig {
     pub listen: SocketAddr,
     #[serde(default, deserialize_with = "deserialize_site")]
     pub site: Option<Site>,
+    /// The TCP port whose connections close with the process. By default, the kernel chooses it.
+    pub liveness_port: Option<NonZeroU16>,
     pub state_directory: PathBuf,
     pub workers: Option<NonZeroU8>,
     pub metrics_listen: Option<SocketAddr>,

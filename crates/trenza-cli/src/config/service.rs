@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::num::NonZeroU32;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -9,6 +10,11 @@ use reqwest::Url;
 use serde::Deserialize;
 
 use super::{HostPort, Name, ServiceConfig, ensure_unique, select_protocol};
+
+/// Lets a pause of 1.5 s close nothing.
+const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A gateway needs the lower value to notice a silence. Streams fail by themselves after the upper one.
+const FAILOVER_TIMEOUTS_MS: RangeInclusive<u32> = 300..=20_000;
 
 /// A service of a connector.
 #[derive(Clone, Debug, Deserialize, PartialEq)]
@@ -20,6 +26,18 @@ pub struct DirectServiceConfig(pub ServiceConfig);
 pub struct ConnectorServiceConfig {
     pub name: Name,
     pub connectors: Vec<HostPort>,
+    /// How long a connector may be silent before `realtime` TCP and all UDP flows leave it.
+    pub failover_timeout: Duration,
+}
+
+impl ConnectorServiceConfig {
+    pub fn new(name: Name, connectors: Vec<HostPort>) -> Self {
+        Self {
+            name,
+            connectors,
+            failover_timeout: DEFAULT_FAILOVER_TIMEOUT,
+        }
+    }
 }
 
 /// A service of a gateway.
@@ -47,6 +65,7 @@ struct ServiceTable {
     udp: Option<HostPort>,
     reply_timeout_ms: Option<NonZeroU32>,
     connectors: Option<Vec<HostPort>>,
+    failover_timeout_ms: Option<u32>,
     #[serde(default)]
     proxy_protocol: bool,
     #[serde(default)]
@@ -83,9 +102,26 @@ impl ServiceTable {
         Ok(Some(Duration::from_millis(value.get().into())))
     }
 
+    fn parse_failover_timeout(&self) -> Result<Duration> {
+        let Some(value) = self.failover_timeout_ms else {
+            return Ok(DEFAULT_FAILOVER_TIMEOUT);
+        };
+        ensure!(
+            self.connectors.is_some(),
+            "failover_timeout_ms = {value} needs the key connectors, in gateway.toml"
+        );
+        let (min, max) = FAILOVER_TIMEOUTS_MS.into_inner();
+        ensure!(
+            FAILOVER_TIMEOUTS_MS.contains(&value),
+            "failover_timeout_ms = {value} must be from {min} to {max}"
+        );
+        Ok(Duration::from_millis(value.into()))
+    }
+
     /// `address_keys` names the alternative keys in an error.
     fn into_direct(self, address_keys: &str) -> Result<ServiceConfig> {
         let reply_timeout = self.parse_reply_timeout()?;
+        self.parse_failover_timeout()?;
         let (protocol, address) = select_protocol(self.tcp, self.udp, address_keys)?;
         Ok(ServiceConfig {
             name: self.name,
@@ -117,6 +153,7 @@ impl TryFrom<ServiceTable> for GatewayServiceConfig {
 
     fn try_from(table: ServiceTable) -> Result<Self> {
         table.parse_reply_timeout()?;
+        let failover_timeout = table.parse_failover_timeout()?;
         let address_keys = "tcp, udp and connectors";
         let Some(connectors) = table.connectors else {
             return table.into_direct(address_keys).map(Self::Direct);
@@ -145,6 +182,7 @@ impl TryFrom<ServiceTable> for GatewayServiceConfig {
         Ok(Self::BehindConnectors(ConnectorServiceConfig {
             name,
             connectors,
+            failover_timeout,
         }))
     }
 }

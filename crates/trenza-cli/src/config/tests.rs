@@ -107,6 +107,7 @@ fn connectors_exclude_the_keys_of_a_direct_service() {
             "belongs in connector.toml",
         ),
         (CONNECTOR, "", "only a gateway's services"),
+        (GATEWAY, "failover_timeout_ms = 299", "299 must be from 300"),
     ] {
         let text = text.replace(TCP_LINE, &format!("connectors = [\"a:1\"]\n{other_line}"));
         let message = format!("{:#}", load_text(directory.path(), &text).unwrap_err());

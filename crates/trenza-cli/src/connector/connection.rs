@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use trenza::resumable::{Accepted, Receiver, Sender};
 use trenza::{Class, Connection};
-use trenza_forward::service::{Origin, PlainStreams};
+use trenza_forward::service::{Origin, PlainStreams, export_states};
 use trenza_wire::connector::{
     Announcement, GatewayRequest, HEARTBEAT_INTERVAL, MAX_MESSAGE_LENGTH, RelayHeader,
+    WAN_CONGESTION, WatchOptions,
 };
 use trenza_wire::protocol::{Refusal, Request, Stream, read_message, write_message};
 
@@ -47,16 +48,11 @@ async fn serve_stream(
         request,
         confirms_vehicle,
     } = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await? {
-        GatewayRequest::Watch => return announce_services(&context, &mut stream).await,
+        GatewayRequest::Watch(options) => {
+            return announce_services(&context, options, &mut stream).await;
+        }
         GatewayRequest::Control => {
-            match Box::pin(
-                context
-                    .services
-                    .notices
-                    .states
-                    .export_states(&context.services, stream),
-            )
-            .await? {}
+            match Box::pin(export_states(&context.services, stream)).await? {}
         }
         GatewayRequest::Relay(header) => header,
     };
@@ -108,12 +104,21 @@ async fn serve_stream(
     result.with_context(|| format!("vehicle {}", origin.vehicle.name))
 }
 
-async fn announce_services(context: &ConnectorContext, stream: &mut Stream) -> Result<()> {
+async fn announce_services(
+    context: &ConnectorContext,
+    options: WatchOptions,
+    stream: &mut Stream,
+) -> Result<()> {
     let _token = context.gateways.token();
     let mut previous = None;
     let connection = stream.receive.connection().clone();
     connection.set_default_class(Class::Realtime);
-    let _notices = (context.services.notices).subscribe_connection(None, &connection);
+    if options.is_wan {
+        connection.set_congestion_algorithm(WAN_CONGESTION);
+    }
+    let notices = &context.services.notices;
+    let _notices =
+        (!options.follows_vehicles).then(|| notices.subscribe_connection(None, &connection));
     loop {
         connection.send_datagram(Default::default())?;
         let is_draining = context.drain.is_cancelled();
@@ -123,6 +128,7 @@ async fn announce_services(context: &ConnectorContext, stream: &mut Stream) -> R
                 .chain(context.tunnel.as_ref().map(|_| Name::tunnel()))
                 .filter(|_| !is_draining)
                 .collect(),
+            liveness_port: context.liveness_port,
         };
         if previous.as_ref() != Some(&announcement) {
             write_message(&mut stream.send, previous.insert(announcement)).await?;

@@ -41,8 +41,8 @@ struct Session {
     plain_service: Mutex<Option<Name>>,
     /// Announces the connector that the latest refused session request has lacked.
     announcement_task: Mutex<Option<AbortOnDropHandle<()>>>,
-    /// Serves the control stream. It is not among `streams`, because it must not delay a `Retire`.
-    control_task: Mutex<Option<AbortOnDropHandle<()>>>,
+    /// They serve control streams, and are not among `streams` because they must not delay a `Retire`.
+    control_tasks: Mutex<Vec<AbortOnDropHandle<()>>>,
 }
 
 /// Serves `connection` until it closes or the agent retires it.
@@ -66,7 +66,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         notices: OnceLock::new(),
         plain_service: Mutex::default(),
         announcement_task: Mutex::default(),
-        control_task: Mutex::default(),
+        control_tasks: Mutex::default(),
         limits: node.fleet.register_connection(name.as_str()),
         node,
         connection,
@@ -155,6 +155,11 @@ impl Session {
     }
 
     fn start_control_stream(&self, stream: Stream) {
+        let mut tasks = self.control_tasks.lock().unwrap();
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() == control::MAX_STREAM_COUNT {
+            return;
+        }
         let (node, vehicle) = (Arc::clone(&self.node), self.limits.vehicle.name.clone());
         let task = tokio::spawn(async move {
             let Err(error) = control::serve_stream(&node, &vehicle, stream).await;
@@ -164,7 +169,7 @@ impl Session {
                 "control stream ended"
             );
         });
-        *self.control_task.lock().unwrap() = Some(AbortOnDropHandle::new(task));
+        tasks.push(AbortOnDropHandle::new(task));
     }
 
     /// Announces each reload that gives `plain_service` a connector.

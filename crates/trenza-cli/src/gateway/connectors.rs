@@ -3,39 +3,37 @@
 mod confirmation;
 mod connector;
 mod dialer;
+mod liveness;
+mod monitor;
 mod pipe;
 mod plain_udp;
+mod reporter;
 mod resolver;
-mod silence_notice;
+mod service;
 mod window_budget;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, RwLock, Weak};
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::watch;
-use tokio::time::sleep;
 use trenza::ServerLimits;
-use trenza_forward::relay::TrafficCounters;
 use trenza_forward::service::Vehicle;
-use trenza_proto::rank_gateways;
 use trenza_wire::connector::RelayHeader;
-use trenza_wire::protocol::{InstanceId, Refusal, Request, Stream};
+use trenza_wire::protocol::{Refusal, Request, Stream};
 use trenza_wire::status::{RemoteConnectorStatus, ServiceStatus};
 
-use self::connector::{Connector, Preference};
+use self::connector::Connector;
 pub use self::dialer::DialSettings;
 use self::dialer::Traffic;
 use self::plain_udp::ReplyExpiry;
 pub use self::plain_udp::UdpFlowRoutes;
+pub use self::reporter::ConnectorReporter;
 use self::resolver::ConnectorName;
-use self::silence_notice::SilenceNotifier;
+use self::service::ConnectorService;
 use self::window_budget::WindowBudget;
 use crate::config::{ClassName, ConnectorServiceConfig, HostPort, Name};
-
-const REMOVED_CONNECTOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The current `[[services]]` that have `connectors`.
 pub struct ConnectorServices {
@@ -48,14 +46,6 @@ pub struct ConnectorServices {
     /// Signals each change of a service's connectors or of their states.
     changes: watch::Sender<()>,
     windows: WindowBudget,
-}
-
-struct ConnectorService {
-    config: ConnectorServiceConfig,
-    names: Vec<Arc<ConnectorName>>,
-    /// The connectors of earlier lists, which get attachments but no sessions.
-    previous_connectors: Vec<Weak<Connector>>,
-    counters: Arc<TrafficCounters>,
 }
 
 impl ConnectorServices {
@@ -101,10 +91,7 @@ impl ConnectorServices {
         let previous_services = self.services.read().unwrap().clone();
         for name in previous_services.iter().map(|each| &each.config.name) {
             if !services.iter().any(|service| service.config.name == *name) {
-                let config = ConnectorServiceConfig {
-                    name: name.clone(),
-                    connectors: Vec::new(),
-                };
+                let config = ConnectorServiceConfig::new(name.clone(), Vec::new());
                 removed.insert(name.clone(), create_service(&config));
             }
         }
@@ -159,26 +146,17 @@ impl ConnectorServices {
         let (service, class) =
             (self.find_target(&header.request)).context(Refusal::UnknownService)?;
         let is_plain = !header.request.is_resumable();
-        if let Request::Session { .. } = header.request {
+        if let Request::Session { index, .. } = header.request {
             // Boxed so that the task of an open stream keeps no room for it.
             let (connector, mut relayed) =
                 Box::pin(self.open_stream(&service, vehicle, header, Traffic::Resumable)).await?;
             let (name, counters) = (service.config.name.clone(), Arc::clone(&service.counters));
             drop(service);
-            let mut notifier = SilenceNotifier {
-                agent: stream.receive.connection().clone(),
-                connector: Arc::clone(&connector),
-                changes: self.changes.subscribe(),
-            };
             // The end of this stream makes the agent ask for a session again.
             return tokio::select! {
                 result = pipe::join_streams(stream, &mut relayed, &counters, None) => result,
-                Err(error) = Box::pin(notifier.report_stalls()) => Err(error),
-                () = self.wait_for_better_connector(&name, &connector) => {
-                    // The session's open streams stay on `connector`.
-                    tokio::spawn(async move { notifier.report_current_stall().await });
-                    Ok(())
-                }
+                // The session's open streams stay on `connector`.
+                () = self.wait_for_better_connector(&name, &vehicle.name, &connector, index) => Ok(()),
             };
         }
         let _permit = match is_plain {
@@ -272,110 +250,50 @@ impl ConnectorServices {
         traffic: Traffic,
     ) -> Result<(Arc<Connector>, Stream)> {
         let mut changes = self.changes.subscribe();
+        let name = &service.config.name;
         let connector = loop {
+            // A reload may replace the service while the request waits.
+            let latest = self.find_current_or_removed(name);
+            let service = latest.as_deref().unwrap_or(service);
             // A gateway that has just started does not know yet which connectors are live.
-            let is_starting = service.names.iter().any(|name| name.is_starting());
+            let mut may_wait = service.names.iter().any(|name| name.is_starting());
             let result = match header.request {
                 Request::Attach { instance, .. } => service.find_instance(instance),
+                Request::Session {
+                    index: Some(index), ..
+                } => {
+                    may_wait |= service.select_connector(&vehicle.name).is_ok();
+                    service.find_connector(&vehicle.name, index)
+                }
                 _ => service.select_connector(&vehicle.name),
             };
             match result {
                 Ok(connector) => break connector,
-                Err(_) if is_starting => changes.changed().await?,
-                Err(refusal) => {
-                    return Err(anyhow!("service \"{}\"", service.config.name).context(refusal));
+                Err(_) if may_wait => {
+                    drop(latest);
+                    changes.changed().await?;
                 }
+                Err(refusal) => return Err(anyhow!("service \"{name}\"").context(refusal)),
             }
         };
         let stream = connector.open_stream(*header, traffic).await;
         Ok((connector, stream.context(Refusal::ConnectorUnreachable)?))
     }
 
-    /// Returns once new sessions of the service `name` no longer belong on `current`.
-    async fn wait_for_better_connector(&self, name: &Name, current: &Arc<Connector>) {
+    /// Returns once a session request for the service `name` and `index` no longer belongs on `current`.
+    async fn wait_for_better_connector(
+        &self,
+        name: &Name,
+        vehicle_name: &str,
+        current: &Arc<Connector>,
+        index: Option<u8>,
+    ) {
         let mut changes = self.changes.subscribe();
-        let is_replaced = || {
-            let connectors = self
-                .find_service(name)
-                .map(|service| service.list_connectors())
-                .unwrap_or_default();
-            let preference = current.get_preference(name);
-            !connectors.iter().any(|other| Arc::ptr_eq(other, current))
-                || connectors
-                    .iter()
-                    .any(|other| other.get_preference(name) > preference)
+        let is_kept = |service: Arc<ConnectorService>| match index {
+            Some(index) => (service.find_connector(vehicle_name, index))
+                .is_ok_and(|other| Arc::ptr_eq(&other, current)),
+            None => service.keeps_session(current),
         };
-        while !is_replaced() && changes.changed().await.is_ok() {}
-    }
-}
-
-impl ConnectorService {
-    fn list_connectors(&self) -> Vec<Arc<Connector>> {
-        self.names
-            .iter()
-            .flat_map(|name| name.list_connectors())
-            .collect()
-    }
-
-    /// Keeps the connectors that `config` no longer lists while they run, since they may hold streams.
-    fn retain_removed_connectors(&self, config: &ConnectorServiceConfig) -> Vec<Weak<Connector>> {
-        let mut connectors = self.previous_connectors.clone();
-        connectors.retain(|connector| connector.strong_count() > 0);
-        let names = self.config.connectors.iter().zip(&self.names);
-        let removed = names.filter(|(address, _)| !config.connectors.contains(address));
-        for connector in removed.flat_map(|(_, name)| name.list_connectors()) {
-            connectors.push(Arc::downgrade(&connector));
-            tokio::spawn(async move {
-                while connector.is_starting() || connector.may_hold_streams() {
-                    sleep(REMOVED_CONNECTOR_CHECK_INTERVAL).await;
-                }
-            });
-        }
-        connectors
-    }
-
-    /// Chooses by rendezvous hashing among the connectors that are in the best state. Fails during
-    /// the first dial of a higher-ranked one, so that the order of the handshakes does not decide.
-    fn select_connector(&self, vehicle_name: &str) -> Result<Arc<Connector>, Refusal> {
-        let connectors = self.list_connectors();
-        let addresses = Vec::from_iter(
-            connectors
-                .iter()
-                .map(|connector| connector.address().to_string()),
-        );
-        let ranking = rank_gateways(vehicle_name, &addresses);
-        let rate = |&index: &usize| -> Option<(Preference, _)> {
-            Some((connectors[index].get_preference(&self.config.name)?, index))
-        };
-        // Of equal elements, `max_by_key` returns the last.
-        let best = ranking
-            .iter()
-            .rev()
-            .filter_map(rate)
-            .max_by_key(|(preference, _)| *preference);
-        let (_, best_index) = best.ok_or(Refusal::ConnectorUnreachable)?;
-        let mut higher_ranked = ranking.iter().take_while(|index| **index != best_index);
-        if higher_ranked.any(|index| connectors[*index].is_starting()) {
-            return Err(Refusal::ConnectorUnreachable);
-        }
-        Ok(Arc::clone(&connectors[best_index]))
-    }
-
-    fn find_instance(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
-        let mut connectors = self.list_connectors();
-        connectors.extend(self.previous_connectors.iter().filter_map(Weak::upgrade));
-        match connectors
-            .iter()
-            .find(|connector| connector.is_running(instance))
-        {
-            Some(connector) => Ok(Arc::clone(connector)),
-            None if connectors
-                .iter()
-                .any(|connector| connector.has_ended(instance)) =>
-            {
-                Err(Refusal::ConnectorGone)
-            }
-            None => Err(Refusal::ConnectorUnreachable),
-        }
+        while self.find_service(name).is_some_and(is_kept) && changes.changed().await.is_ok() {}
     }
 }

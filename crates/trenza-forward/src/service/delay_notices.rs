@@ -1,14 +1,15 @@
 //! Tells an agent for how long a service has left its feed unread, which no acknowledgment shows
 //! (journal/healthy-with-a-hung-service.md). A notice is a QUIC datagram with JSON, which goes from a
-//! connector to all gateways, and from a gateway to the vehicle.
+//! connector to the gateways that follow the vehicle, and from a gateway to the vehicle.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 use trenza::{Class, Connection};
 
@@ -39,6 +40,8 @@ impl DelayNotice {
 pub struct DelayNotices {
     /// The connections that get notices, by vehicle. Those under `None` get all.
     connections: Mutex<HashMap<Option<String>, Vec<Connection>>>,
+    /// Signals each change of the keys of `connections`.
+    vehicle_changes: watch::Sender<()>,
     /// What changes rarely, and goes on control streams.
     pub states: Arc<StateTable>,
 }
@@ -58,12 +61,36 @@ impl DelayNotices {
     ) -> NoticeSubscription {
         let vehicle = vehicle.map(str::to_owned);
         let mut table = self.connections.lock().unwrap();
+        (self.vehicle_changes).send_if_modified(|()| !table.contains_key(&vehicle));
         (table.entry(vehicle.clone()).or_default()).push(connection.clone());
         NoticeSubscription {
             notices: Arc::clone(self),
             vehicle,
             connection_id: connection.id(),
         }
+    }
+
+    pub(super) fn watch_vehicles(&self) -> watch::Receiver<()> {
+        self.vehicle_changes.subscribe()
+    }
+
+    /// Up to `limit` subscribed vehicles that `known` lacks, and as many that only it has.
+    pub(super) fn compare_vehicles(
+        &self,
+        known: &HashSet<String>,
+        limit: usize,
+    ) -> [Vec<String>; 2] {
+        let table = self.connections.lock().unwrap();
+        let vehicles = HashSet::<_>::from_iter(table.keys().flatten());
+        let added = vehicles
+            .iter()
+            .copied()
+            .filter(|name| !known.contains(*name));
+        let removed = known.iter().filter(|name| !vehicles.contains(name));
+        [
+            added.take(limit).cloned().collect(),
+            removed.take(limit).cloned().collect(),
+        ]
     }
 
     pub fn publish_notice(&self, notice: &DelayNotice) {
@@ -86,7 +113,9 @@ impl Drop for NoticeSubscription {
         let mut table = self.notices.connections.lock().unwrap();
         let mut connections = table.remove(&self.vehicle).unwrap_or_default();
         connections.retain(|connection| connection.id() != self.connection_id);
-        if !connections.is_empty() {
+        if connections.is_empty() {
+            self.notices.vehicle_changes.send_replace(());
+        } else {
             table.insert(self.vehicle.take(), connections);
         }
     }

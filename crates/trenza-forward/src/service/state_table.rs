@@ -4,25 +4,14 @@
 //! measurement. A subscriber gets the latest state of each subject, and never a queue of old ones.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::convert::Infallible;
 use std::hash::Hash;
 use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use anyhow::Result;
 use tokio::sync::Notify;
-use trenza::Connection;
-use trenza_wire::connector::GatewayRequest;
-use trenza_wire::control::{Message, ServiceState, Subject};
-use trenza_wire::protocol::{ControlStream, Stream};
-
-use super::Services;
-
-/// How often each connector's service is probed while that of any connector diverts connections.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+use trenza_wire::control::{ServiceState, Subject};
 
 /// Where a state was measured.
 #[derive(Clone, Copy, PartialEq)]
@@ -38,8 +27,15 @@ type MultiMap<Key, Value> = Mutex<HashMap<Key, BTreeMap<u64, Value>>>;
 pub struct StateTable {
     next_id: AtomicU64,
     states: MultiMap<Subject, (StateSource, ServiceState)>,
-    /// Those under `None` get every subject.
-    subscribers: MultiMap<Option<Subject>, Arc<Changes>>,
+    subscribers: MultiMap<Topic, Arc<Changes>>,
+}
+
+/// What a [`Subscriber`] can follow.
+#[derive(Clone, Eq, Hash, PartialEq)]
+pub enum Topic {
+    Subject(Subject),
+    /// Every subject with this value of [`Subject::vehicle`].
+    Vehicle(Option<String>),
 }
 
 #[derive(Default)]
@@ -95,70 +91,16 @@ impl StateTable {
         sources.is_empty() || probe_result.unwrap_or(sources.contains(&source))
     }
 
-    /// Sends every local state on the control stream `stream`, and then each change.
-    pub async fn export_states(
-        self: &Arc<Self>,
-        services: &Services,
-        stream: Stream,
-    ) -> Result<Infallible> {
-        let mut control = ControlStream::start(stream).await?;
-        let mut subscriber = self.create_subscriber();
-        subscriber.add_subject(None);
-        let mut subjects = HashSet::from_iter(self.states.lock().unwrap().keys().cloned());
-        loop {
-            for subject in std::mem::take(&mut subjects) {
-                let state = self.get_state(&subject, Some(StateSource::Local));
-                (control.send_message(&Message::State { subject, state })).await?;
-            }
-            tokio::select! {
-                changed = subscriber.wait_for_changes() => subjects = changed,
-                result = control.receive_message() => if let Message::Probe { service } = result? {
-                    let is_accepting = services.probe_service(&service).await;
-                    control.send_message(&Message::ProbeResult { service, is_accepting }).await?;
-                },
-            }
-        }
+    pub(super) fn list_service_subjects(&self) -> HashSet<Subject> {
+        let states = self.states.lock().unwrap();
+        (states
+            .keys()
+            .filter(|subject| subject.vehicle.is_none())
+            .cloned())
+        .collect()
     }
 
-    /// Opens a control stream to a connector, and holds its states while that stream lasts.
-    /// `record_probe` gets each service's probe results, and `None` when they no longer apply.
-    pub async fn import_states(
-        self: &Arc<Self>,
-        connection: &Connection,
-        source: StateSource,
-        record_probe: impl Fn(&str, Option<bool>),
-    ) -> Result<Infallible> {
-        let stream = Stream::open(connection, &GatewayRequest::Control).await?;
-        let mut control = ControlStream::start(stream).await?;
-        let mut publisher = self.create_publisher(source);
-        // For each of the connector's services, whether a probe awaits its result.
-        let mut pending_probes = HashMap::<String, bool>::new();
-        let mut timer = tokio::time::interval(PROBE_INTERVAL);
-        loop {
-            tokio::select! {
-                result = control.receive_message() => match result? {
-                    Message::State { subject, state } => {
-                        publisher.set_state(&subject, state);
-                        pending_probes.entry(subject.service).or_default();
-                    }
-                    Message::ProbeResult { service, is_accepting } => {
-                        record_probe(&service, is_accepting);
-                        pending_probes.insert(service, false);
-                    }
-                    _ => {}
-                },
-                _ = timer.tick() => for (service, is_pending) in &mut pending_probes {
-                    if self.list_diverting_sources(service).is_empty() {
-                        record_probe(service, None);
-                    } else if !std::mem::replace(is_pending, true) {
-                        control.send_message(&Message::Probe { service: service.clone() }).await?;
-                    }
-                },
-            }
-        }
-    }
-
-    fn list_diverting_sources(&self, service: &str) -> Vec<StateSource> {
+    pub(super) fn list_diverting_sources(&self, service: &str) -> Vec<StateSource> {
         let states = self.states.lock().unwrap();
         let entries = states
             .get(&Subject::new(service, None))
@@ -171,7 +113,11 @@ impl StateTable {
 
     fn notify_subscribers(&self, subject: &Subject) {
         let subscribers = self.subscribers.lock().unwrap();
-        let groups = [None, Some(subject.clone())].map(|key| subscribers.get(&key));
+        let groups = [
+            Topic::Vehicle(subject.vehicle.clone()),
+            Topic::Subject(subject.clone()),
+        ]
+        .map(|key| subscribers.get(&key));
         for changes in groups.into_iter().flatten().flat_map(BTreeMap::values) {
             changes.subjects.lock().unwrap().insert(subject.clone());
             changes.notify.notify_one();
@@ -216,16 +162,20 @@ impl Drop for Publisher {
 pub struct Subscriber {
     table: Arc<StateTable>,
     id: u64,
-    keys: HashSet<Option<Subject>>,
+    keys: HashSet<Topic>,
     changes: Arc<Changes>,
 }
 
 impl Subscriber {
-    /// `None` stands for every subject.
-    pub fn add_subject(&mut self, subject: Option<Subject>) {
-        self.keys.insert(subject.clone());
+    pub fn add_topic(&mut self, topic: Topic) {
+        self.keys.insert(topic.clone());
         let mut subscribers = self.table.subscribers.lock().unwrap();
-        (subscribers.entry(subject).or_default()).insert(self.id, Arc::clone(&self.changes));
+        (subscribers.entry(topic).or_default()).insert(self.id, Arc::clone(&self.changes));
+    }
+
+    pub(super) fn remove_topic(&mut self, topic: &Topic) {
+        self.keys.remove(topic);
+        remove_entry(&self.table.subscribers, topic, self.id);
     }
 
     /// Returns the subjects whose states may have changed since the previous call. Cancel-safe.
@@ -287,7 +237,10 @@ mod tests {
             let mut rng = rand::rngs::StdRng::seed_from_u64(seed);
             let (table, subject) = (Arc::<StateTable>::default(), Subject::new("a", Some("b")));
             let mut subscriber = table.create_subscriber();
-            subscriber.add_subject((seed % 2 == 0).then(|| subject.clone()));
+            subscriber.add_topic(match seed % 2 {
+                0 => Topic::Subject(subject.clone()),
+                _ => Topic::Vehicle(subject.vehicle.clone()),
+            });
             let create_flow = || (table.create_publisher(StateSource::Local), None);
             let (mut flows, mut known_state) = ([(); 3].map(|()| create_flow()), None);
             for _ in 0..100 {

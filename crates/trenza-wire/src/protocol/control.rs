@@ -17,7 +17,7 @@ impl ControlStream {
         stream.send.mark_idle();
         let decoder = Decoder::default();
         let mut control = Self { stream, decoder };
-        let capabilities = [Capability::ServiceStates].into();
+        let capabilities = [Capability::ServiceStates, Capability::ConnectorReports].into();
         (control.send_message(&Message::Hello { capabilities })).await?;
         Ok(control)
     }

@@ -164,11 +164,20 @@ impl Client {
         self.0.session_demand.notify_one();
     }
 
-    /// If the session has `label`, opens no further stream in it, and requests the next one through
+    /// Opens no further stream in a session with `label`, and sends the pending request through
     /// `connection`. For an accepting process that has failed together with the client's own gateway.
     pub fn replace_session(&self, label: &[u8], connection: &Connection) {
         if (self.0.session).send_if_modified(|state| state.invalidate_label(label)) {
             self.0.session_demand.request_through(connection);
+        }
+    }
+
+    /// Fails the streams of `session` with [`StreamError::PeerGone`], and resets their other ends if
+    /// those return. For an application that knows sooner than the streams that no gateway reaches them.
+    pub fn fail_session(&self, session: SessionId) {
+        let drivers = self.0.drivers.lock().clone();
+        for (_, driver) in drivers.iter().filter(|(id, _)| id.session == session) {
+            driver.update(|stream, _| stream.fail_unreachable(StreamError::PeerGone));
         }
     }
 

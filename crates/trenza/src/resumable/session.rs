@@ -77,7 +77,7 @@ impl SessionState {
         }
     }
 
-    /// Returns whether the current session had `label`.
+    /// Returns whether a request is now pending.
     pub fn invalidate_label(&mut self, label: &[u8]) -> bool {
         match self {
             Self::Issued(Grant {
@@ -86,7 +86,7 @@ impl SessionState {
                 let id = *id;
                 self.invalidate_session(id)
             }
-            _ => false,
+            _ => matches!(self, Self::Pending),
         }
     }
 

@@ -2,15 +2,13 @@
 //! connector.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::FutureExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use trenza::resumable::{
     Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
 };
-use trenza::{ReadExactError, RecvStream};
 use trenza_forward::relay::tcp::ProgramSocket;
 use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
 use trenza_wire::status::SessionState;
@@ -19,11 +17,10 @@ use super::Forward;
 use super::feed::FeedFlow;
 use super::tcp::relay_socket;
 use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer};
+use crate::agent::failover::InstanceWatch;
 use crate::config::ForwardConfig;
 
 pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
-/// After a pause of a connector, each gateway hears it and ends its notice within this time.
-const NOTICE_END_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Starts asking each of the dialer's gateways for a session with the forward's service.
 pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
@@ -32,6 +29,7 @@ pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Cli
     client_config.session_prefix = encode_message(&Request::Session {
         service: config.service.clone(),
         class: config.class,
+        index: None,
     })?
     .into();
     // The connector's credentials can change while the connection to the gateway lasts.
@@ -49,15 +47,17 @@ impl Forward {
         tokio::join!(self.client.deliver_resets(), self.plain_streams.wait());
     }
 
-    /// A gateway opens a unidirectional stream once the service has a new or returned connector, and
-    /// while the connector is silent.
+    /// A gateway opens a unidirectional stream once the service has a new or returned connector.
     pub(super) async fn follow_announcements(self: Arc<Self>) {
         let mut connections = self.dialer.watch_connection();
         loop {
             let connection = connections.borrow_and_update().clone();
             let handle_next = async {
-                let stream = connection?.accept_uni().await.ok()?;
-                self.handle_announcement(stream).await;
+                let mut stream = connection?.accept_uni().await.ok()?;
+                if let Ok(None) = stream.read_with(|_| ()).await {
+                    self.dialer.report_announcement(stream.connection().id());
+                    self.client.repeat_session_request();
+                }
                 Some(())
             };
             tokio::select! {
@@ -65,45 +65,6 @@ impl Forward {
                 Ok(()) = connections.changed() => {}
                 else => return,
             }
-        }
-    }
-
-    async fn handle_announcement(&self, mut stream: RecvStream) {
-        let mut instance = InstanceId(Default::default());
-        match stream.read_exact(&mut instance.0).await {
-            Ok(()) => self.handle_silence_notice(stream, instance).await,
-            Err(ReadExactError::FinishedEarly(_)) => {
-                self.dialer.report_announcement(stream.connection().id());
-                self.client.repeat_session_request();
-            }
-            Err(_) => {}
-        }
-    }
-
-    /// Leaves the gateway of `notice` if another one reaches `instance` while the notice lasts. If none
-    /// does, a move would only add handshakes and repeated backlogs to a connector's overload.
-    async fn handle_silence_notice(&self, mut notice: RecvStream, instance: InstanceId) {
-        let connection_id = notice.connection().id();
-        // With a session's own prefix, the other gateway could choose another connector.
-        let Ok(prefix) = self.encode_attach_prefix(instance) else {
-            return;
-        };
-        let leave_gateway = async {
-            let label = self.client.probe_standby(&prefix).await;
-            sleep(NOTICE_END_TIMEOUT).await;
-            if label.is_none_or(|label| label != instance.0) {
-                return std::future::pending().await;
-            }
-            // If every gateway has refused recently, the first dial can return to this one.
-            loop {
-                self.dialer.report_refusal(Some(connection_id));
-                sleep(NOTICE_END_TIMEOUT).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = notice.read_with(|_| ()) => {}
-            () = leave_gateway => {}
         }
     }
 
@@ -121,7 +82,8 @@ impl Forward {
         socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
     ) -> Result<()> {
-        let (mut sender, mut receiver) = self.open_resumable_stream(session, StreamKind::Bytes)?;
+        let (mut sender, mut receiver, _watch) =
+            self.open_resumable_stream(session, StreamKind::Bytes)?;
         tokio::select! {
             biased;
             result = relay_socket(socket, &mut sender, &mut receiver, feed_flow) => result,
@@ -165,21 +127,17 @@ impl Forward {
         &self,
         session: &Session,
         kind: StreamKind,
-    ) -> Result<(Sender, Receiver)> {
+    ) -> Result<(Sender, Receiver, Arc<InstanceWatch>)> {
         ensure!(!self.shutdown.is_cancelled(), SHUTDOWN_REASON);
-        let instance = session
-            .label()
-            .try_into()
+        let instance = (session.label().try_into().map(InstanceId))
             .context("the session's label is no instance ID")?;
-        let prefix = self.encode_attach_prefix(InstanceId(instance))?;
-        Ok(session.open_stream(prefix.into(), kind))
-    }
-
-    fn encode_attach_prefix(&self, instance: InstanceId) -> Result<Vec<u8>> {
-        encode_message(&Request::Attach {
+        let prefix = encode_message(&Request::Attach {
             service: self.config.service.clone(),
             class: self.config.class,
             instance,
-        })
+        })?;
+        let (sender, receiver) = session.open_stream(prefix.into(), kind);
+        let watch = (self.failover).watch_instance(instance, Some(sender.id().session));
+        Ok((sender, receiver, watch))
     }
 }

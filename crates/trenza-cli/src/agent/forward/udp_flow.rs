@@ -201,7 +201,7 @@ impl Forward {
         backlog: &mut Backlog,
     ) -> Result<()> {
         let expiry = udp::convert_expiry(flow.request);
-        let (mut sender, mut receiver) =
+        let (mut sender, mut receiver, _watch) =
             self.open_resumable_stream(session, StreamKind::Datagrams(expiry))?;
         let flow = ResumableFlow {
             socket: &flow.socket,

@@ -116,7 +116,11 @@ impl Sessions {
 fn create_client(dialer: &Arc<Dialer>, class: ClassName, index: Index) -> Result<Client> {
     let (mut config, service) = (ClientConfig::new(class.into()), Name::tunnel());
     let _ = index;
-    let request = Request::Session { service, class };
+    let request = Request::Session {
+        service,
+        class,
+        index: None,
+    };
     config.session_prefix = encode_message(&request)?.into();
     // The connector's credentials can change while the connection to the gateway lasts.
     config.retried_codes = vec![Refusal::Unauthorized as u64];

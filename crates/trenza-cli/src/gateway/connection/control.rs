@@ -4,17 +4,20 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 
 use anyhow::{Result, ensure};
-use trenza_forward::service::StateSource;
+use trenza_forward::service::{StateSource, Topic};
 use trenza_wire::control::{Message, Subject};
 use trenza_wire::protocol::{ControlStream, Stream};
 
 use crate::config::Name;
 use crate::gateway::Node;
+use crate::gateway::connectors::ConnectorReporter;
 
-/// Bounds the memory that one stream can make a gateway use.
-const MAX_SUBSCRIPTION_COUNT: usize = 256;
+/// These bound the memory that one connection can make a gateway use.
+pub const MAX_STREAM_COUNT: usize = 1024;
+const MAX_SUBSCRIPTION_COUNT: usize = 4;
 
 /// Sends the state of each service to which `vehicle` subscribes, and of its feed, at each change.
+/// It does the same for the connector process that the vehicle has asked about.
 pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<Infallible> {
     let mut control = ControlStream::start(stream).await?;
     let (table, connectors) = (&node.services.notices.states, &node.connector_services);
@@ -23,6 +26,7 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
     let list_subjects =
         |service: &Name| [None, Some(vehicle)].map(|name| Subject::new(service.as_str(), name));
     let (mut services, mut sent_states) = (Vec::new(), HashMap::new());
+    let mut reporter = ConnectorReporter::new(connectors);
     let mut is_stopping = node.is_stopping.subscribe();
     is_stopping.mark_changed();
     loop {
@@ -36,6 +40,11 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
                         control.send_message(&Message::ProbeResult { service, is_accepting }).await?;
                         continue;
                     }
+                    Message::QueryConnector { service, instance } => {
+                        let report = reporter.answer_query(service.try_into()?, instance);
+                        control.send_message(&Message::Connector(report)).await?;
+                        continue;
+                    }
                     _ => continue,
                 };
                 ensure!(
@@ -44,9 +53,12 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
                 );
                 let service = Name::try_from(service)?;
                 for subject in list_subjects(&service) {
-                    subscriber.add_subject(Some(subject));
+                    subscriber.add_topic(Topic::Subject(subject));
                 }
                 services.push(service);
+            }
+            report = reporter.wait_for_change() => {
+                control.send_message(&Message::Connector(report)).await?;
             }
             _ = subscriber.wait_for_changes() => {}
             Ok(()) = is_stopping.changed() => {

@@ -14,11 +14,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout};
 use trenza::{
     Class, ClientConfig, Connection, CredentialSource, Endpoint, LinkConfig, LinkSource,
-    PeerIdentity, TransportConfig,
+    PeerIdentity, Site, TransportConfig,
 };
 use trenza_forward::service::DelayNotices;
 use trenza_proto::tls::PeerRoles;
-use trenza_wire::connector::{Announcement, GatewayRequest, MAX_MESSAGE_LENGTH, adapt_transport};
+use trenza_wire::connector::{
+    Announcement, GatewayRequest, MAX_MESSAGE_LENGTH, WAN_CONGESTION, WatchOptions, adapt_transport,
+};
 use trenza_wire::protocol::{InstanceId, Stream, read_message};
 
 use super::window_budget::SMALL_STREAM_WINDOW;
@@ -33,6 +35,8 @@ const SERVER_NAME: &str = "connector";
 pub struct DialSettings {
     pub credentials: CredentialSource,
     pub transport: TransportConfig,
+    /// The gateway's own.
+    pub site: Option<Site>,
     pub key_log: bool,
     /// Gets one channel for the endpoint of each connection.
     pub expiring_peers: mpsc::UnboundedSender<watch::Receiver<Vec<Arc<PeerIdentity>>>>,
@@ -69,6 +73,7 @@ struct SlotKey {
     /// Each worker has its own connections, so relayed bytes never change threads.
     worker: ThreadId,
     traffic: Traffic,
+    is_wan: bool,
 }
 
 /// Which streams share a connection.
@@ -125,11 +130,17 @@ impl ConnectorDialer {
         Ok(connection)
     }
 
-    /// The current worker's connection, which is dialed if there is none.
-    pub async fn get_connection(self: &Arc<Self>, traffic: Traffic) -> Result<Connection> {
+    /// The current worker's connection, which is dialed if there is none. One that `is_wan` yields to
+    /// the others at their bottleneck.
+    pub async fn get_connection(
+        self: &Arc<Self>,
+        traffic: Traffic,
+        is_wan: bool,
+    ) -> Result<Connection> {
         let key = SlotKey {
             worker: std::thread::current().id(),
             traffic: traffic.clone(),
+            is_wan,
         };
         let slot = Arc::clone(self.slots.lock().unwrap().entry(key).or_default());
         let mut slot = slot.lock_owned().await;
@@ -140,17 +151,24 @@ impl ConnectorDialer {
         let dialer = Arc::clone(self);
         let dial = async move {
             let connection = dialer.dial(Class::Realtime, &traffic).await?;
-            timeout(CONNECT_TIMEOUT, dialer.check_instance(&connection)).await??;
+            if is_wan {
+                connection.set_congestion_algorithm(WAN_CONGESTION);
+            }
+            timeout(CONNECT_TIMEOUT, dialer.check_instance(&connection, is_wan)).await??;
             Ok(slot.insert(connection).clone())
         };
         tokio::spawn(dial).await?
     }
 
-    async fn check_instance(&self, connection: &Connection) -> Result<()> {
+    async fn check_instance(&self, connection: &Connection, is_wan: bool) -> Result<()> {
         if self.watched.lock().unwrap().instance.is_none() {
             return Ok(());
         }
-        let mut stream = Stream::open(connection, &GatewayRequest::Watch).await?;
+        let request = GatewayRequest::Watch(WatchOptions {
+            is_wan,
+            follows_vehicles: true,
+        });
+        let mut stream = Stream::open(connection, &request).await?;
         let announcement: Announcement =
             read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await?;
         let mut watched = self.watched.lock().unwrap();
@@ -198,6 +216,7 @@ mod tests {
         let settings = Arc::new(DialSettings {
             credentials: issue_credentials(Role::Gateway).into(),
             transport: TransportConfig::default(),
+            site: None,
             key_log: false,
             expiring_peers: mpsc::unbounded_channel().0,
             notices: Arc::default(),
@@ -209,7 +228,7 @@ mod tests {
     /// Cancels every call that cannot return at once.
     async fn poll_connection(dialer: &Arc<ConnectorDialer>, traffic: Traffic) -> Connection {
         for _ in 0..3000 {
-            if let Some(result) = dialer.get_connection(traffic.clone()).now_or_never() {
+            if let Some(result) = dialer.get_connection(traffic.clone(), false).now_or_never() {
                 return result.unwrap();
             }
             tokio::time::sleep(Duration::from_millis(10)).await;

@@ -72,6 +72,14 @@ impl<P> Stream<P> {
         self.fail(StreamError::Detached, Phase::Drained);
     }
 
+    /// Client: fails the stream with `error` because no relay reaches its peer. That may only be
+    /// paused, and must then learn of the failure.
+    pub fn fail_unreachable(&mut self, error: StreamError) {
+        self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)));
+        (self.router.iter_mut())
+            .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
+    }
+
     /// Client: opens missing attachments, chooses the primary, and closes those that it replaces.
     pub(super) fn update_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
         self.close_unused_report_attachment(pipes);
@@ -201,10 +209,7 @@ impl<P> Stream<P> {
         }
         let duration = self.record_unreachable(now);
         if duration >= timeout {
-            // The peer may only be paused, and must then learn of the failure.
-            self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)));
-            (self.router.iter_mut())
-                .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
+            self.fail_unreachable(error);
         } else if let Some(router) = &mut self.router {
             router.limit_retry_time(now + (timeout - duration));
         }

@@ -1,0 +1,80 @@
+//! Leaves a connector that no gateway hears.
+//!
+//! Invariant: each connector process that has a forward's session or one of its streams is watched
+//! through the forward's gateway and the standby.
+
+mod inquiry;
+mod task;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex, Weak};
+
+use tokio_util::task::AbortOnDropHandle;
+use trenza::resumable::{Client, SessionId};
+use trenza_wire::protocol::InstanceId;
+
+use self::task::WatchTask;
+use super::dialer::Dialer;
+use crate::config::{ClassName, ForwardConfig, Name, Protocol};
+
+/// Belongs to one forward.
+pub struct Failover {
+    service: Name,
+    class: ClassName,
+    /// Whether `failover_timeout_ms` applies. Other TCP classes prefer a delay to a reset.
+    has_timeout: bool,
+    dialer: Arc<Dialer>,
+    client: Client,
+    watches: Mutex<HashMap<InstanceId, Weak<InstanceWatch>>>,
+}
+
+/// The process is watched while this exists.
+pub struct InstanceWatch {
+    /// The sessions in which streams have been opened since the latest failure.
+    sessions: Arc<Mutex<HashSet<SessionId>>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Failover {
+    pub fn spawn(config: &ForwardConfig, dialer: &Arc<Dialer>, client: &Client) -> Arc<Self> {
+        let failover = Arc::new(Self {
+            service: config.service.clone(),
+            class: config.class,
+            has_timeout: config.class == ClassName::Realtime || config.protocol == Protocol::Udp,
+            dialer: Arc::clone(dialer),
+            client: client.clone(),
+            watches: Mutex::default(),
+        });
+        tokio::spawn(Arc::clone(&failover).follow_session());
+        failover
+    }
+
+    /// The streams of `session` fail with the process.
+    pub fn watch_instance(
+        self: &Arc<Self>,
+        instance: InstanceId,
+        session: Option<SessionId>,
+    ) -> Arc<InstanceWatch> {
+        let mut watches = self.watches.lock().unwrap();
+        watches.retain(|_, watch| watch.strong_count() > 0);
+        let watch = watches.get(&instance).and_then(Weak::upgrade);
+        let watch = watch.unwrap_or_else(|| {
+            let sessions = Arc::default();
+            let task = WatchTask::new(Arc::clone(self), instance, Arc::clone(&sessions));
+            let _task = AbortOnDropHandle::new(tokio::spawn(task.run()));
+            Arc::new(InstanceWatch { sessions, _task })
+        });
+        watches.insert(instance, Arc::downgrade(&watch));
+        watch.sessions.lock().unwrap().extend(session);
+        watch
+    }
+
+    async fn follow_session(self: Arc<Self>) {
+        let (mut label, mut _watch) = (None, None);
+        loop {
+            label = self.client.wait_for_other_label(label.as_ref()).await;
+            let instance = label.as_deref().and_then(|label| label.try_into().ok());
+            _watch = instance.map(|instance| self.watch_instance(InstanceId(instance), None));
+        }
+    }
+}

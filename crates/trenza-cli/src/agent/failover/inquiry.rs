@@ -1,0 +1,311 @@
+//! Decides from gateways' reports whether a connector has failed (journal/connector-failover.md).
+//!
+//! Invariant: a verdict rests on the reports of all gateways that answer, each of them made after the
+//! inquiry began. A gateway is left out only once another has completed several round trips during
+//! its pending query, so neither the vehicle's outage nor its RTT counts as a connector's silence.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trenza_wire::control::{ConnectorReport, ConnectorState};
+
+/// The least time between two queries to one gateway.
+const QUERY_INTERVAL: Duration = Duration::from_millis(150);
+/// A gateway is unreachable once another has answered this many queries that followed its own. That
+/// covers a handshake, a query and a lost packet.
+const ROUND_TRIP_COUNT: usize = 3;
+/// The last check begins this long before `failover_timeout_ms` ends, so that it adds no delay.
+const LEAD_TIME: Duration = Duration::from_millis(300);
+/// A query that took longer has probably spanned an outage.
+const MAX_RTT: Duration = Duration::from_secs(2);
+
+/// Identifies one of the vehicle's gateways within an inquiry.
+#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub enum Route {
+    Primary,
+    Standby,
+    /// Dialed only for the last check, since the other two may share a fault.
+    Further,
+}
+
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum Action {
+    /// Send a query to this gateway.
+    Query(Route),
+    /// No gateway hears the connector. Request the session for new streams through this one.
+    Divert(Route),
+    /// Reset the connector's streams.
+    Fail,
+}
+
+/// What the reports so far could lead to.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+enum Goal {
+    Divert,
+    Fail,
+}
+
+/// The state of one connector instance, as one forward sees it.
+pub struct Inquiry {
+    /// Whether `failover_timeout_ms` applies to the forward's streams.
+    has_timeout: bool,
+    gateways: BTreeMap<Route, Gateway>,
+    /// The goal, and since when it has applied.
+    goal: Option<(Goal, Instant)>,
+    /// Since when there has been any goal.
+    diversion_start: Option<Instant>,
+    /// Each verdict is given once, until a gateway hears the connector again.
+    has_diverted: bool,
+    has_failed: bool,
+}
+
+#[derive(Default)]
+struct Gateway {
+    /// The latest report, and when it arrived.
+    report: Option<(ConnectorReport, Instant)>,
+    pending_query_time: Option<Instant>,
+    /// When the latest answered queries were sent, newest first.
+    answered_query_times: [Option<Instant>; ROUND_TRIP_COUNT],
+    /// Of the latest query since a gateway began to report a fault.
+    rtt: Duration,
+    /// A gateway that gives no reports may be relaying the streams.
+    lacks_reports: bool,
+}
+
+impl Gateway {
+    fn get_state(&self) -> Option<ConnectorState> {
+        match self.lacks_reports {
+            true => Some(ConnectorState::Answering),
+            false => self.report.map(|(report, _)| report.state),
+        }
+    }
+
+    fn reports_fault(&self) -> bool {
+        use ConnectorState::{Ended, PortClosed, Silent};
+        matches!(self.get_state(), Some(Silent { .. } | PortClosed | Ended))
+    }
+
+    fn reports_end(&self) -> bool {
+        use ConnectorState::{Ended, PortClosed};
+        matches!(self.get_state(), Some(PortClosed | Ended))
+    }
+
+    fn has_alternative(&self) -> bool {
+        (self.report).is_some_and(|(report, _)| report.has_alternative)
+    }
+
+    fn is_current(&self, start: Instant) -> bool {
+        self.lacks_reports || self.answered_query_times[0] >= Some(start)
+    }
+
+    /// When the gateway's `failover_timeout_ms` ends, and whether it has reported that end.
+    fn get_timeout(&self) -> Option<(Instant, bool)> {
+        let (report, time) = self.report?;
+        let ConnectorState::Silent { failover_in_ms } = report.state else {
+            return None;
+        };
+        let remaining = Duration::from_millis(failover_in_ms.into());
+        Some((time + remaining, remaining.is_zero()))
+    }
+
+    fn is_outpaced_by(&self, other: &Self) -> bool {
+        let [latest, .., earliest] = other.answered_query_times;
+        (self.pending_query_time)
+            .is_some_and(|time| earliest >= Some(time) && latest >= Some(time + self.rtt))
+    }
+}
+
+impl Inquiry {
+    pub fn new(has_timeout: bool) -> Self {
+        Self {
+            has_timeout,
+            gateways: BTreeMap::new(),
+            goal: None,
+            diversion_start: None,
+            has_diverted: false,
+            has_failed: false,
+        }
+    }
+
+    /// Replaces the gateway of `route` with one whose first query is pending.
+    pub fn add_gateway(&mut self, now: Instant, route: Route) {
+        let gateway = Gateway {
+            pending_query_time: Some(now),
+            ..Gateway::default()
+        };
+        self.gateways.insert(route, gateway);
+    }
+
+    pub fn remove_gateway(&mut self, route: Route) {
+        self.gateways.remove(&route);
+    }
+
+    /// The gateway of `route` is connected, but has refused the query.
+    pub fn record_refusal(&mut self, route: Route) {
+        let gateway = Gateway {
+            lacks_reports: true,
+            ..Gateway::default()
+        };
+        self.gateways.insert(route, gateway);
+    }
+
+    pub fn record_report(&mut self, now: Instant, route: Route, report: ConnectorReport) {
+        let Some(gateway) = self.gateways.get_mut(&route) else {
+            return;
+        };
+        gateway.report = Some((report, now));
+        if report.state == ConnectorState::Answering {
+            (self.has_diverted, self.has_failed) = (false, false);
+        }
+        if let Some(time) = gateway.pending_query_time.take_if(|_| report.is_answer) {
+            gateway.answered_query_times.rotate_right(1);
+            gateway.answered_query_times[0] = Some(time);
+            gateway.rtt = MAX_RTT.min(now - time);
+        }
+    }
+
+    /// Whether a gateway should be connected as [`Route::Further`]. Valid after `poll_action`.
+    pub fn needs_further_gateway(&self) -> bool {
+        let Some((Goal::Fail, start)) = self.goal else {
+            return false;
+        };
+        !self.gateways.iter().any(|(route, gateway)| {
+            *route != Route::Further
+                && match gateway.get_state() {
+                    Some(ConnectorState::Answering) => gateway.is_current(start),
+                    state => state == Some(ConnectorState::Ended),
+                }
+        })
+    }
+
+    /// Call it after each input and at `get_wake_time`, until it returns `None`.
+    pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        let start = self.update_goal(now);
+        self.diversion_start = start.map(|start| self.diversion_start.unwrap_or(start));
+        let start = start?;
+        if let Some(route) = self.find_diversion(self.diversion_start?) {
+            self.has_diverted = true;
+            return Some(Action::Divert(route));
+        }
+        if self.confirms_failure(start) {
+            self.has_failed = true;
+            return Some(Action::Fail);
+        }
+        let (_, route) = self.find_next_query().filter(|(time, _)| *time <= now)?;
+        self.gateways.get_mut(&route)?.pending_query_time = Some(now);
+        Some(Action::Query(route))
+    }
+
+    pub fn get_wake_time(&self) -> Option<Instant> {
+        let check_time =
+            (self.get_check_time()).filter(|_| !self.has_failed && !self.has_goal(Goal::Fail));
+        let query_time = self.find_next_query().map(|(time, _)| time);
+        check_time.into_iter().chain(query_time).min()
+    }
+
+    fn has_goal(&self, expected: Goal) -> bool {
+        self.goal.is_some_and(|(goal, _)| goal == expected)
+    }
+
+    /// When the last check before a failover begins.
+    fn get_check_time(&self) -> Option<Instant> {
+        let gateways = self.gateways.values();
+        let applies = self.has_timeout && gateways.clone().any(Gateway::has_alternative);
+        let (deadline, _) = gateways.filter_map(Gateway::get_timeout).max()?;
+        applies.then(|| deadline - LEAD_TIME)
+    }
+
+    /// Returns since when the goal has applied, if there is one.
+    fn update_goal(&mut self, now: Instant) -> Option<Instant> {
+        if self.has_failed || !self.gateways.values().any(Gateway::reports_fault) {
+            self.goal = None;
+            (self.gateways.values_mut()).for_each(|gateway| gateway.rtt = Duration::ZERO);
+            return None;
+        }
+        // Each report moves the check's time by its jitter, which must not end a running check.
+        let margin = LEAD_TIME * self.has_goal(Goal::Fail).into();
+        let goal = if self.gateways.values().any(Gateway::reports_end)
+            || (self.get_check_time()).is_some_and(|time| time <= now + margin)
+        {
+            Some(Goal::Fail)
+        } else {
+            let can_divert = self.gateways.values().any(Gateway::has_alternative);
+            (can_divert && !self.has_diverted).then_some(Goal::Divert)
+        };
+        self.goal = goal.map(|goal| match self.goal {
+            Some(previous @ (previous_goal, _)) if previous_goal == goal => previous,
+            _ => (goal, now),
+        });
+        self.goal.map(|(_, start)| start)
+    }
+
+    fn list_reachable(&self) -> impl Iterator<Item = (Route, &Gateway)> + Clone {
+        (self.gateways.iter())
+            .filter(|(_, each)| {
+                !self
+                    .gateways
+                    .values()
+                    .any(|other| each.is_outpaced_by(other))
+            })
+            .map(|(route, gateway)| (*route, gateway))
+    }
+
+    /// Whether `gateway` has said since `start` that it does not hear the connector.
+    fn confirms_fault(gateway: &Gateway, start: Instant) -> bool {
+        gateway.is_current(start) && gateway.get_state() != Some(ConnectorState::Answering)
+    }
+
+    /// A diversion resets nothing, so it does not wait for the further gateway.
+    fn find_diversion(&self, start: Instant) -> Option<Route> {
+        let mut gateways = self
+            .list_reachable()
+            .filter(|(route, gateway)| *route != Route::Further || gateway.is_current(start));
+        let is_confirmed = !self.has_diverted
+            && (gateways.clone()).all(|(_, gateway)| Self::confirms_fault(gateway, start));
+        let (route, _) = gateways.find(|(_, each)| each.has_alternative() || each.reports_end())?;
+        is_confirmed.then_some(route)
+    }
+
+    fn confirms_failure(&self, start: Instant) -> bool {
+        let gateways = self.list_reachable().map(|(_, gateway)| gateway);
+        let mut timeouts = gateways.clone().filter_map(Gateway::get_timeout).peekable();
+        let has_timed_out = self.has_timeout
+            && gateways.clone().any(Gateway::has_alternative)
+            && timeouts.peek().is_some()
+            && timeouts.all(|(_, has_ended)| has_ended);
+        self.has_goal(Goal::Fail)
+            && (gateways.clone()).all(|gateway| Self::confirms_fault(gateway, start))
+            && (has_timed_out || gateways.clone().any(Gateway::reports_end))
+    }
+
+    /// Each gateway is asked once for a goal. Those that have answered are asked again only to show
+    /// that another is unreachable, so a lasting partial fault causes no traffic.
+    fn find_next_query(&self) -> Option<(Instant, Route)> {
+        let (_, start) = self.goal?;
+        let is_heard = self.list_reachable().any(|(_, gateway)| {
+            gateway.is_current(start) && gateway.get_state() == Some(ConnectorState::Answering)
+        });
+        let is_waiting = (self.list_reachable()).any(|(_, gateway)| {
+            let is_late = matches!(gateway.get_timeout(), Some((_, false)));
+            gateway.pending_query_time.is_some() && (is_late || !gateway.is_current(start))
+        });
+        let get_query_time = |gateway: &Gateway| match gateway.answered_query_times[0] {
+            _ if gateway.lacks_reports || gateway.pending_query_time.is_some() => None,
+            Some(time) if time >= start => match gateway.get_timeout() {
+                _ if is_heard => None,
+                _ if is_waiting => Some(time + QUERY_INTERVAL),
+                // The gateway reports the end of its timeout by itself, unless it has failed too.
+                Some((deadline, false)) => Some(deadline + QUERY_INTERVAL),
+                _ => None,
+            },
+            _ => Some(start),
+        };
+        (self.gateways.iter())
+            .filter_map(|(route, gateway)| Some((get_query_time(gateway)?, *route)))
+            .min()
+    }
+}

@@ -1,0 +1,232 @@
+//! The I/O of one [`Inquiry`]: a control stream to each of its gateways.
+
+use std::collections::{HashMap, HashSet};
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Result, ensure};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::{debug, warn};
+use trenza::Connection;
+use trenza::resumable::SessionId;
+use trenza_wire::control::{Capability, ConnectorReport, Message};
+use trenza_wire::protocol::{ControlStream, InstanceId, Request, Stream};
+
+use super::Failover;
+use super::inquiry::{Action, Inquiry, Route};
+use crate::config::ClassName;
+
+pub struct WatchTask {
+    failover: Arc<Failover>,
+    instance: InstanceId,
+    sessions: Arc<Mutex<HashSet<SessionId>>>,
+    inquiry: Inquiry,
+    gateways: HashMap<Route, Gateway>,
+    sender: mpsc::Sender<Input>,
+    inputs: mpsc::Receiver<Input>,
+    /// Exists while the inquiry needs a further gateway.
+    further_dial: Option<AbortOnDropHandle<()>>,
+}
+
+struct Gateway {
+    connection: Connection,
+    /// Sends a query.
+    demand: Arc<Notify>,
+    _task: AbortOnDropHandle<()>,
+}
+
+enum Input {
+    /// A report on the connection with this ID, or `None` at the end of its control stream.
+    Report(Route, u64, Option<ConnectorReport>),
+    /// The result of the dial for [`Route::Further`].
+    Dial(Option<Connection>),
+}
+
+impl WatchTask {
+    pub fn new(
+        failover: Arc<Failover>,
+        instance: InstanceId,
+        sessions: Arc<Mutex<HashSet<SessionId>>>,
+    ) -> Self {
+        let (sender, inputs) = mpsc::channel(1);
+        Self {
+            inquiry: Inquiry::new(failover.has_timeout),
+            failover,
+            instance,
+            sessions,
+            gateways: HashMap::new(),
+            sender,
+            inputs,
+            further_dial: None,
+        }
+    }
+
+    pub async fn run(mut self) {
+        let dialer = Arc::clone(&self.failover.dialer);
+        let mut primary = dialer.watch_connection();
+        primary.mark_changed();
+        loop {
+            let standby = (self.gateways.get(&Route::Standby)).map(|each| each.connection.clone());
+            let wait_for_standby = async {
+                match standby {
+                    Some(standby) => standby.draining().await,
+                    None => return dialer.endpoint.standby().await.ok().map(Some),
+                }
+                Some(None)
+            };
+            let wake_time = self.inquiry.get_wake_time();
+            tokio::select! {
+                Some(input) = self.inputs.recv() => self.handle_input(input),
+                Ok(()) = primary.changed() => {
+                    let connection = primary.borrow_and_update().clone();
+                    self.set_gateway(Route::Primary, connection);
+                }
+                Some(standby) = wait_for_standby => self.set_gateway(Route::Standby, standby),
+                Some(()) = async { sleep_until(wake_time?).await; Some(()) } => {}
+            }
+            while let Some(action) = self.inquiry.poll_action(Instant::now()) {
+                self.apply_action(action);
+            }
+            match (self.inquiry.needs_further_gateway(), &self.further_dial) {
+                (true, None) => self.dial_further_gateway(),
+                (false, Some(_)) => {
+                    self.further_dial = None;
+                    self.set_gateway(Route::Further, None);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let (route, connection_id, report) = match input {
+            Input::Report(route, connection_id, report) => (route, connection_id, report),
+            Input::Dial(connection) => {
+                let connection = connection.filter(|_| self.further_dial.is_some());
+                return self.set_gateway(Route::Further, connection);
+            }
+        };
+        let connection = self.gateways.get(&route).map(|each| &each.connection);
+        let Some(connection) = connection.filter(|each| each.id() == connection_id) else {
+            return;
+        };
+        match report {
+            Some(report) => self.inquiry.record_report(Instant::now(), route, report),
+            None if connection.close_reason().is_none() => self.inquiry.record_refusal(route),
+            None if route == Route::Further => self.dial_further_gateway(),
+            None => self.inquiry.remove_gateway(route),
+        }
+    }
+
+    fn apply_action(&self, action: Action) {
+        let Failover {
+            service, client, ..
+        } = &*self.failover;
+        match action {
+            Action::Query(route) => {
+                (self.gateways.get(&route)).inspect(|gateway| gateway.demand.notify_one());
+            }
+            Action::Divert(route) => {
+                if let Some(gateway) = self.gateways.get(&route) {
+                    client.replace_session(&self.instance.0, &gateway.connection);
+                }
+            }
+            Action::Fail => {
+                for session in std::mem::take(&mut *self.sessions.lock().unwrap()) {
+                    warn!(%service, "no gateway hears the connector, so its streams are reset");
+                    client.fail_session(session);
+                }
+            }
+        }
+    }
+
+    fn set_gateway(&mut self, route: Route, connection: Option<Connection>) {
+        let Some(connection) = connection else {
+            self.gateways.remove(&route);
+            return self.inquiry.remove_gateway(route);
+        };
+        // The query of the further gateway has been pending since its dial.
+        if route != Route::Further {
+            self.inquiry.add_gateway(Instant::now(), route);
+        }
+        let querier = Querier {
+            connection: connection.clone(),
+            route,
+            demand: Arc::default(),
+            sender: self.sender.clone(),
+        };
+        let query = Message::QueryConnector {
+            service: self.failover.service.to_string(),
+            instance: self.instance,
+        };
+        let gateway = Gateway {
+            connection,
+            demand: Arc::clone(&querier.demand),
+            _task: AbortOnDropHandle::new(tokio::spawn(querier.run(self.failover.class, query))),
+        };
+        self.gateways.insert(route, gateway);
+    }
+
+    fn dial_further_gateway(&mut self) {
+        self.gateways.remove(&Route::Further);
+        self.inquiry.add_gateway(Instant::now(), Route::Further);
+        let gateways = self.gateways.values();
+        let avoided = Vec::from_iter(gateways.filter_map(|each| each.connection.gateway()));
+        let (dialer, sender) = (Arc::clone(&self.failover.dialer), self.sender.clone());
+        let dial = async move {
+            let result = dialer
+                .endpoint
+                .connect_avoiding(dialer.class, &avoided)
+                .await;
+            let _ = sender.send(Input::Dial(result.ok())).await;
+        };
+        self.further_dial = Some(AbortOnDropHandle::new(tokio::spawn(dial)));
+    }
+}
+
+/// The control stream to one gateway.
+struct Querier {
+    connection: Connection,
+    route: Route,
+    demand: Arc<Notify>,
+    sender: mpsc::Sender<Input>,
+}
+
+impl Querier {
+    async fn run(self, class: ClassName, query: Message) {
+        let Err(error) = self.exchange_messages(class, &query).await;
+        debug!(
+            error = format!("{error:#}"),
+            "no further reports on a connector"
+        );
+        self.forward_report(None).await;
+    }
+
+    async fn exchange_messages(&self, class: ClassName, query: &Message) -> Result<Infallible> {
+        let mut stream = Stream::open(&self.connection, &Request::Control { class }).await?;
+        stream.send.set_class(class.into());
+        let mut control = ControlStream::start(stream).await?;
+        control.send_message(query).await?;
+        loop {
+            tokio::select! {
+                () = self.demand.notified() => control.send_message(query).await?,
+                result = control.receive_message() => match result? {
+                    Message::Hello { capabilities } => ensure!(
+                        capabilities.contains(&Capability::ConnectorReports),
+                        "the gateway lacks the capability connector_reports"
+                    ),
+                    Message::Connector(report) => self.forward_report(Some(report)).await,
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    async fn forward_report(&self, report: Option<ConnectorReport>) {
+        let input = Input::Report(self.route, self.connection.id(), report);
+        // The receiver outlives this task.
+        let _ = self.sender.send(input).await;
+    }
+}

@@ -1,0 +1,144 @@
+//! One service's connectors, and the choice among them.
+//!
+//! Invariant: only a session request is given a choice. An attachment goes to the process that has its
+//! stream, in whatever site and state.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use tokio::time::sleep;
+use trenza_forward::relay::TrafficCounters;
+use trenza_proto::rank_gateways;
+use trenza_wire::control::{ConnectorReport, ConnectorState};
+use trenza_wire::protocol::{InstanceId, Refusal};
+
+use super::connector::{Connector, Preference};
+use super::resolver::ConnectorName;
+use crate::config::ConnectorServiceConfig;
+
+const REMOVED_CONNECTOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct ConnectorService {
+    pub config: ConnectorServiceConfig,
+    pub names: Vec<Arc<ConnectorName>>,
+    /// The connectors of earlier lists, which get attachments but no sessions.
+    pub previous_connectors: Vec<Weak<Connector>>,
+    pub counters: Arc<TrafficCounters>,
+}
+
+impl ConnectorService {
+    fn list_connectors(&self) -> Vec<Arc<Connector>> {
+        self.names
+            .iter()
+            .flat_map(|name| name.list_connectors())
+            .collect()
+    }
+
+    /// Keeps the connectors that `config` no longer lists while they run, since they may hold streams.
+    pub fn retain_removed_connectors(
+        &self,
+        config: &ConnectorServiceConfig,
+    ) -> Vec<Weak<Connector>> {
+        let mut connectors = self.previous_connectors.clone();
+        connectors.retain(|connector| connector.strong_count() > 0);
+        let names = self.config.connectors.iter().zip(&self.names);
+        let removed = names.filter(|(address, _)| !config.connectors.contains(address));
+        for connector in removed.flat_map(|(_, name)| name.list_connectors()) {
+            connectors.push(Arc::downgrade(&connector));
+            tokio::spawn(async move {
+                while connector.is_starting() || connector.may_hold_streams() {
+                    sleep(REMOVED_CONNECTOR_CHECK_INTERVAL).await;
+                }
+            });
+        }
+        connectors
+    }
+
+    /// Orders the connectors by rendezvous hashing, so that all gateways with the same list agree.
+    fn rank_connectors(&self, vehicle_name: &str) -> Vec<Arc<Connector>> {
+        let connectors = self.list_connectors();
+        let addresses = Vec::from_iter(connectors.iter().map(|each| each.address().to_string()));
+        let ranking = rank_gateways(vehicle_name, &addresses).into_iter();
+        let mut ranked = Vec::from_iter(ranking.map(|index| Arc::clone(&connectors[index])));
+        ranked.dedup_by_key(|connector| connector.address());
+        ranked
+    }
+
+    /// Chooses the highest-ranked of the connectors that are in the best state. Fails during the
+    /// first dial of one that could win, so that the order of the handshakes does not decide.
+    pub fn select_connector(&self, vehicle_name: &str) -> Result<Arc<Connector>, Refusal> {
+        let ranked = self.rank_connectors(vehicle_name);
+        let rate = |index: usize| Some((ranked[index].get_preference(&self.config.name)?, index));
+        // Of equal elements, `max_by_key` returns the last.
+        let best =
+            ((0..ranked.len()).rev().filter_map(rate)).max_by_key(|(preference, _)| *preference);
+        let (preference, index) = best.ok_or(Refusal::ConnectorUnreachable)?;
+        let rivals = if preference.is_local {
+            &ranked[..index]
+        } else {
+            &ranked
+        };
+        match rivals.iter().any(|rival| rival.is_starting()) {
+            true => Err(Refusal::ConnectorUnreachable),
+            false => Ok(Arc::clone(&ranked[index])),
+        }
+    }
+
+    /// The connector at `index` in the ranking of `vehicle_name`.
+    pub fn find_connector(&self, vehicle_name: &str, index: u8) -> Result<Arc<Connector>, Refusal> {
+        (self
+            .rank_connectors(vehicle_name)
+            .into_iter()
+            .nth(index.into()))
+        .filter(|connector| connector.get_preference(&self.config.name).is_some())
+        .ok_or(Refusal::ConnectorUnreachable)
+    }
+
+    /// Whether a session that was requested without an index stays on `current`.
+    pub fn keeps_session(&self, current: &Arc<Connector>) -> bool {
+        let (connectors, name) = (self.list_connectors(), &self.config.name);
+        let preference = current.get_preference(name);
+        connectors.iter().any(|other| Arc::ptr_eq(other, current))
+            && (connectors.iter()).all(|other| other.get_preference(name) <= preference)
+    }
+
+    pub fn find_instance(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
+        let mut connectors = self.list_current_and_previous().into_iter();
+        let connector = connectors.find(|connector| connector.is_running(instance));
+        connector.ok_or_else(|| match self.get_state(instance) {
+            ConnectorState::Ended => Refusal::ConnectorGone,
+            _ => Refusal::ConnectorUnreachable,
+        })
+    }
+
+    pub fn create_report(&self, instance: InstanceId, is_answer: bool) -> ConnectorReport {
+        let state = self.get_state(instance);
+        let is_alternative = |connector: &Arc<Connector>| {
+            (connector.get_preference(&self.config.name)).is_some_and(Preference::is_serving)
+        };
+        ConnectorReport {
+            state,
+            has_alternative: state != ConnectorState::Answering
+                && self.list_connectors().iter().any(is_alternative),
+            is_answer,
+        }
+    }
+
+    /// A process with several addresses has the best of their states.
+    fn get_state(&self, instance: InstanceId) -> ConnectorState {
+        let connectors = self.list_current_and_previous();
+        let states = (connectors.iter())
+            .map(|connector| connector.get_state(instance, self.config.failover_timeout));
+        let best = states.reduce(|left, right| match (left, right) {
+            (ConnectorState::Silent { .. }, ConnectorState::Silent { .. }) => left.max(right),
+            _ => left.min(right),
+        });
+        best.unwrap_or(ConnectorState::Unknown)
+    }
+
+    fn list_current_and_previous(&self) -> Vec<Arc<Connector>> {
+        let mut connectors = self.list_connectors();
+        connectors.extend(self.previous_connectors.iter().filter_map(Weak::upgrade));
+        connectors
+    }
+}
