@@ -1,13 +1,10 @@
 """Regression checks of what a gateway concludes about its connectors."""
 
 import pytest
-from entries import create_check, create_regression, run_entry
+from entries import create_regression, run_entry
 
 ENTRIES = [
-    create_check(
-        "forwarding.check_connector_behind_rejecting_filter",
-        "every gateway gets the packets of a crash",
-    ),
+    create_regression("forwarding.check_connector_behind_rejecting_filter"),
     create_regression("connectors.check_connectors_behind_one_address"),
     create_regression("connectors.check_crash_beside_another_connector"),
     create_regression("connectors.check_feed_through_crash_of_only_connector"),

@@ -10,6 +10,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, Weak};
 
 use tokio_util::task::AbortOnDropHandle;
+use trenza::Connection;
 use trenza::resumable::{Client, SessionId};
 use trenza_wire::protocol::InstanceId;
 
@@ -25,6 +26,8 @@ pub struct Failover {
     has_timeout: bool,
     dialer: Arc<Dialer>,
     client: Client,
+    /// The forward's connection, while a session request avoids it.
+    bypassed: Mutex<Option<Connection>>,
     watches: Mutex<HashMap<InstanceId, Weak<InstanceWatch>>>,
 }
 
@@ -43,6 +46,7 @@ impl Failover {
             has_timeout: config.class == ClassName::Realtime || config.protocol == Protocol::Udp,
             dialer: Arc::clone(dialer),
             client: client.clone(),
+            bypassed: Mutex::default(),
             watches: Mutex::default(),
         });
         tokio::spawn(Arc::clone(&failover).follow_session());
@@ -73,6 +77,10 @@ impl Failover {
         let (mut label, mut _watch) = (None, None);
         loop {
             label = self.client.wait_for_other_label(label.as_ref()).await;
+            // The new session's streams would otherwise wait for that gateway until they are overdue.
+            if let Some(connection) = self.bypassed.lock().unwrap().take() {
+                self.client.report_silence(&connection);
+            }
             let instance = label.as_deref().and_then(|label| label.try_into().ok());
             _watch = instance.map(|instance| self.watch_instance(InstanceId(instance), None));
         }

@@ -11,7 +11,6 @@ mod deadline;
 mod detector;
 mod frame;
 mod hedging;
-mod peer_end;
 mod pipes;
 mod receive_buffer;
 mod route_check;

@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::attachment::{Attachment, find_primary};
-use super::peer_end::PeerEndCheck;
 use super::route_check::RouteCheck;
 use super::{RouteId, Routes};
 use crate::Instant;
@@ -29,8 +28,6 @@ pub(super) struct Router {
     pub needs_all_routes: bool,
     /// Whether the peer has answered on any attachment that has ended.
     pub has_reached_peer: bool,
-    /// Set while no relay has contradicted a report of the peer's end.
-    pub peer_end_check: Option<PeerEndCheck>,
     /// When a further gateway was last still to be tried after refusals.
     pub search_time: Option<Instant>,
     /// When an unacknowledged reset is also sent on the standby route.
@@ -61,7 +58,6 @@ impl Router {
             avoided_route: None,
             needs_all_routes: false,
             has_reached_peer: false,
-            peer_end_check: None,
             search_time: None,
             reset_deadline: None,
             targets: [None; 2],
@@ -109,7 +105,6 @@ impl Router {
             targets[0].is_none_or(|target| target.retry_delay > MIN_RETRY_DELAY);
         let needs_standby = self.uses_standby
             || self.needs_all_routes
-            || self.peer_end_check.is_some()
             || is_primary_failing && attachments.is_empty();
         let targets = targets[..1 + usize::from(needs_standby)].iter().flatten();
         targets
@@ -125,14 +120,6 @@ impl Router {
     /// Whether the latest attempt on each route has failed.
     pub fn has_only_failing_routes(&self) -> bool {
         (self.targets.iter().flatten()).all(|target| target.retry_delay > MIN_RETRY_DELAY)
-    }
-
-    /// Records that the relay of `route` reports the peer's end.
-    pub fn record_peer_end(&mut self, now: Instant, route: RouteId, rtt: Duration) {
-        let has_other_route = (self.targets.iter().flatten()).any(|target| target.route != route);
-        (self.peer_end_check)
-            .get_or_insert_with(|| PeerEndCheck::new(now, route, rtt))
-            .record_report(now, route, has_other_route);
     }
 
     /// Whether the stream keeps an attachment through a second gateway.

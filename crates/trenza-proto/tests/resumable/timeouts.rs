@@ -117,26 +117,6 @@ fn the_wait_for_the_first_refusal_counts_towards_the_15_seconds_unless_it_was_an
 }
 
 #[test]
-fn a_report_of_the_acceptors_end_fails_a_stream_unless_the_standby_reaches_it() {
-    for standby_refusal in [
-        None,
-        Some(PipeError::PeerGone),
-        Some(PipeError::PeerUnreachable),
-    ] {
-        let mut testbed = create_testbed();
-        testbed.run_for(5 * SECOND);
-        testbed.apply_fault(Fault::LoseBackend(0, Duration::ZERO));
-        testbed.network.refusals = [Some(PipeError::PeerGone), standby_refusal, None];
-        testbed.run_for(SECOND / 2);
-        let error = standby_refusal.map(|_| StreamError::PeerGone);
-        assert_eq!(get_error(&testbed, CLIENT), error);
-        if error.is_none() {
-            assert_clean_ends(testbed);
-        }
-    }
-}
-
-#[test]
 fn a_crashed_clients_stream_fails_with_its_last_attachment_if_that_ends_late() {
     let mut testbed = create_testbed();
     testbed.run_for(5 * SECOND);

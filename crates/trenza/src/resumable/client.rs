@@ -15,8 +15,8 @@ use trenza_proto::resumable::{Budget, Counters, RouteId, RouteTable, Stream};
 
 use super::driver::{Driver, read_clock};
 use super::halves::create_halves;
-use super::pipe::{Connections, Pipe};
-use super::session::{SessionDemand, SessionManager, SessionState, request_session};
+use super::pipe::Connections;
+use super::session::{SessionDemand, SessionManager, SessionState};
 use super::{
     BudgetLimits, Hedging, Receiver, Rejection, ResumableId, Sender, Session, SessionError,
     SessionId, Stats, StreamError, StreamKind,
@@ -73,7 +73,6 @@ impl ClientConfig {
 pub struct Client(Arc<ClientState>);
 
 struct ClientState {
-    endpoint: Endpoint,
     hedging: Hedging,
     budget: Arc<Budget>,
     counters: Arc<Counters>,
@@ -192,44 +191,6 @@ impl Client {
             .ok()?
             .get_label()?
             .cloned()
-    }
-
-    /// Sends `prefix` and a session request through the standby gateway, once there is one. Returns the
-    /// [label](Session::label) of the process that answers, or `None` if the request fails.
-    /// If the client's own connection is to that gateway, it dials another one for the request.
-    pub async fn probe_standby(&self, prefix: &[u8]) -> Option<Vec<u8>> {
-        let class = self.0.connections.borrow().class;
-        let connection = self.connect_to_other_gateway().await?;
-        let (mut send, receive) = connection.open_bi().await.ok()?;
-        send.set_class(class);
-        let previous = self.0.session.borrow().get_session_id();
-        let mut pipe = Pipe::new(send, receive);
-        let result = request_session(&mut pipe, prefix, previous).await;
-        result.ok().map(|(_, label)| label)
-    }
-
-    async fn connect_to_other_gateway(&self) -> Option<Connection> {
-        let mut connections = self.0.connections.clone();
-        let Connections { standby, class, .. } =
-            (connections.wait_for(|each| each.standby.is_some()).await)
-                .ok()?
-                .clone();
-        let avoided = Vec::from_iter(standby?.gateway());
-        let wait_for_standby = async {
-            let is_independent = |each: &Connections| each.get_routes().standby.is_some();
-            connections
-                .wait_for(is_independent)
-                .await
-                .ok()?
-                .standby
-                .clone()
-        };
-        tokio::select! {
-            biased;
-            standby = wait_for_standby => standby,
-            // A refusal or a slow handshake has put the client on the standby's gateway.
-            Ok(connection) = self.0.endpoint.connect_avoiding(class, &avoided) => Some(connection),
-        }
     }
 
     /// The gateway of `connection` has said that an accepting process is silent. Streams leave that
@@ -382,7 +343,6 @@ impl Client {
         });
         let counters = Arc::<Counters>::default();
         Self(Arc::new(ClientState {
-            endpoint: endpoint.clone(),
             hedging: if config.class == Class::Realtime {
                 config.hedging
             } else {

@@ -272,7 +272,7 @@ impl SessionManager {
 }
 
 /// Returns the session and the label with which the accepting process answers on `pipe`.
-pub(super) async fn request_session(
+async fn request_session(
     pipe: &mut Pipe,
     prefix: &[u8],
     previous: Option<SessionId>,

@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
 use trenza::Connection;
 use trenza::resumable::SessionId;
-use trenza_wire::control::{Capability, ConnectorReport, Message};
+use trenza_wire::control::{Capability, ConnectorReport, ConnectorState, Message};
 use trenza_wire::protocol::{ControlStream, InstanceId, Request, Stream};
 
 use super::Failover;
@@ -113,7 +113,12 @@ impl WatchTask {
             return;
         };
         match report {
-            Some(report) => self.inquiry.record_report(Instant::now(), route, report),
+            Some(report) => {
+                if report.state != ConnectorState::Answering && route != Route::Further {
+                    self.failover.client.report_silence(connection);
+                }
+                self.inquiry.record_report(Instant::now(), route, report);
+            }
             None if connection.close_reason().is_none() => self.inquiry.record_refusal(route),
             None if route == Route::Further => self.dial_further_gateway(),
             None => self.inquiry.remove_gateway(route),
@@ -130,6 +135,12 @@ impl WatchTask {
             }
             Action::Divert(route) => {
                 if let Some(gateway) = self.gateways.get(&route) {
+                    let primary = self
+                        .gateways
+                        .get(&Route::Primary)
+                        .filter(|_| route != Route::Primary);
+                    *self.failover.bypassed.lock().unwrap() =
+                        primary.map(|each| each.connection.clone());
                     client.replace_session(&self.instance.0, &gateway.connection);
                 }
             }

@@ -26,6 +26,8 @@ pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
 pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
     let mut client_config = ClientConfig::new(config.class.into());
     client_config.hedging = config.hedging;
+    // The gateways report a silent connector.
+    client_config.probes_idle_routes = false;
     client_config.session_prefix = encode_message(&Request::Session {
         service: config.service.clone(),
         class: config.class,

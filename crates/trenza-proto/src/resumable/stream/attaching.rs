@@ -142,9 +142,7 @@ impl<P> Stream<P> {
         index: usize,
         error: PipeError,
     ) {
-        let attachment = &self.attachments[index];
-        let (was_established, route) = (attachment.is_established, attachment.route);
-        let rtt = attachment.detector.get_rtt();
+        let was_established = self.attachments[index].is_established;
         self.close_attachment(now, pipes, index);
         if let PipeError::StreamReset(code) = error {
             // The peer waits for an answer on another attachment.
@@ -176,10 +174,7 @@ impl<P> Stream<P> {
             PipeError::PeerGone if self.last_pipe_failure.is_some() => {
                 self.detached_since = self.last_pipe_failure;
             }
-            PipeError::PeerGone => match self.router.as_mut().zip(route) {
-                Some((router, route)) => router.record_peer_end(now, route, rtt),
-                None => self.fail(StreamError::PeerGone, Phase::Drained),
-            },
+            PipeError::PeerGone => self.fail(StreamError::PeerGone, Phase::Drained),
             PipeError::PeerUnreachable => self.record_refusal(now, StreamError::PeerGone),
             PipeError::Refused(code) if self.is_new() => {
                 self.record_refusal(now, StreamError::Reset(code))
@@ -236,7 +231,7 @@ impl<P> Stream<P> {
     }
 
     /// Drains the stream if it has waited long enough for its peer. Returns when to call again.
-    pub(super) fn update_lifetime(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Instant {
+    pub(super) fn update_lifetime(&mut self, now: Instant) -> Instant {
         let is_answered = |each: &Attachment<P>| !each.needs_probe && !each.detector.has_request();
         if self.is_abandoned
             && self.phase == Phase::Open
@@ -249,14 +244,6 @@ impl<P> Stream<P> {
         let is_reachable = is_attached && !self.is_peer_distributed();
         self.unreachable_period.take_if(|_| is_reachable);
         self.detached_since = (!is_attached).then(|| self.detached_since.unwrap_or(now));
-        let peer_end_deadline = self.router.as_mut().and_then(|router| {
-            router.peer_end_check.take_if(|_| is_attached);
-            let check = router.peer_end_check.as_mut()?;
-            check.advance_search(now, || {
-                self.phase == Phase::Open && pipes.replace_refusing_standby()
-            });
-            Some(check.deadline)
-        });
         let (deadline, error) = match (&self.phase, self.detached_since, self.superseded_time) {
             (Phase::Lingering(end), None, _) => (*end, StreamError::Detached),
             (_, None, _) => return Instant::NEVER,
@@ -269,10 +256,7 @@ impl<P> Stream<P> {
                     StreamError::PeerGone,
                 )
             }
-            (_, Some(since), _) => match peer_end_deadline {
-                Some(deadline) => (deadline, StreamError::PeerGone),
-                None => (since + DETACHED_TIMEOUT, StreamError::Detached),
-            },
+            (_, Some(since), _) => (since + DETACHED_TIMEOUT, StreamError::Detached),
         };
         if now >= deadline {
             self.fail(error, Phase::Drained);

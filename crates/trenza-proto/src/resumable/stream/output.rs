@@ -62,7 +62,7 @@ impl<P> Stream<P> {
                 Err((index, error)) => self.handle_pipe_error(now, pipes, index, error),
             }
         };
-        let lifetime_timeout = self.update_lifetime(now, pipes);
+        let lifetime_timeout = self.update_lifetime(now);
         if self.phase == Phase::Drained {
             self.attachments
                 .drain(..)
