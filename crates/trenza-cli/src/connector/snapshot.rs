@@ -93,7 +93,7 @@ pub fn ensure_format_support(version: u32) -> Result<()> {
 
 impl StreamsSnapshot {
     /// No task of a stream may run from this call until the snapshot is used or discarded.
-    pub fn take(context: &ConnectorContext) -> Self {
+    pub fn take(context: &ConnectorContext) -> Result<Self> {
         let mut snapshot = Self {
             sessions: context.acceptor.take_session_snapshots(),
             ..Self::default()
@@ -112,14 +112,14 @@ impl StreamsSnapshot {
                         .push(chain.map(|each| Bytes::copy_from_slice(each)).collect());
                     snapshot.chains.len() - 1
                 });
-            (snapshot.streams).push(StreamRecord::take(&stream, *chain_index));
+            (snapshot.streams).push(StreamRecord::take(&stream, *chain_index)?);
         }
         (snapshot.streams).extend(others.into_values().map(|(vehicle, handle)| StreamRecord {
             vehicle,
             stream: handle.take_snapshot(),
             relay: None,
         }));
-        snapshot
+        Ok(snapshot)
     }
 
     pub fn count_streams(&self) -> usize {
@@ -170,10 +170,10 @@ impl StreamsSnapshot {
 }
 
 impl StreamRecord {
-    fn take(open: &OpenStream, chain_index: usize) -> Self {
+    fn take(open: &OpenStream, chain_index: usize) -> Result<Self> {
         let (mut stream, origin) = (open.handle.take_snapshot(), &open.request.origin);
         let socket = (open.socket.get()).map(|socket| socket.take_snapshot(&mut stream.snapshot));
-        Self {
+        Ok(Self {
             vehicle: origin.vehicle.name.clone(),
             stream,
             relay: Some(RelayRecord {
@@ -181,9 +181,9 @@ impl StreamRecord {
                 service: open.request.service.clone(),
                 class: origin.class,
                 vehicle_address: origin.address,
-                socket,
+                socket: socket.transpose()?,
             }),
-        }
+        })
     }
 }
 

@@ -163,6 +163,8 @@ impl StreamTable {
                 stream
                     .socket
                     .get_or_init(|| RelaySocket::Udp(Arc::clone(&socket)));
+                // With a new poll budget, the flow takes `early_input` in the poll that ends `_guard`.
+                tokio::task::yield_now().await;
                 socket
             }
         };

@@ -104,7 +104,7 @@ impl Upgrader {
                 quic_sockets: sockets.iter().map(AsRawFd::as_raw_fd).collect(),
                 ..self.listeners.clone()
             },
-            streams: StreamsSnapshot::take(context),
+            streams: StreamsSnapshot::take(context)?,
         };
         let descriptors =
             (sockets.iter().chain(&self.retained_descriptors)).map(AsRawFd::as_raw_fd);

@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
+use futures_util::future::{Either, select};
 use socket2::{SockRef, Socket};
 use tokio::io::ReadBuf;
 use trenza::PauseGuard;
@@ -283,12 +284,15 @@ async fn transfer_message(
                 .wait_until(|each| each.outbound.state() != state)
                 .await;
         };
-        tokio::select! {
-            biased;
-            result = send.write(unsent) => length += result?,
-            () = wait_for_answer => {
-                report_backlog(socket, send);
-            }
+        // `tokio::select!` can yield before it polls a branch, which would hide `unsent` from a snapshot.
+        let result = match select(pin!(send.write(unsent)), pin!(wait_for_answer)).await {
+            Either::Left((result, _)) => Some(result),
+            Either::Right(_) => None,
+        };
+        if let Some(result) = result {
+            length += result?;
+        } else {
+            report_backlog(socket, send);
         }
         if is_blocked {
             socket.update(|each| each.unsent_bytes = Vec::new());

@@ -3,7 +3,7 @@
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use trenza::resumable::StreamSnapshot;
 use trenza_wire::values::{Name, Protocol};
@@ -28,17 +28,24 @@ pub enum SocketSnapshot {
 
 impl RelaySocket {
     /// Also moves the bytes that the relay holds into `stream`. The relay's task must not be running.
-    pub fn take_snapshot(&self, stream: &mut StreamSnapshot) -> (RawFd, SocketSnapshot) {
-        match self {
-            Self::Tcp(socket) => (
-                socket.as_raw_fd(),
-                SocketSnapshot::Tcp(socket.take_snapshot(stream)),
-            ),
+    pub fn take_snapshot(&self, stream: &mut StreamSnapshot) -> Result<(RawFd, SocketSnapshot)> {
+        Ok(match self {
+            Self::Tcp(socket) => {
+                let snapshot = socket.take_snapshot(stream);
+                // Bytes that only the task has would leave a silent gap in the restored stream.
+                let (length, read_length) = (stream.find_written_offset(), snapshot.read_length);
+                ensure!(
+                    length.is_none_or(|length| length == read_length),
+                    "stream {} has {length:?} of the {read_length} bytes of its socket",
+                    stream.id()
+                );
+                (socket.as_raw_fd(), SocketSnapshot::Tcp(snapshot))
+            }
             Self::Udp(socket) => (
                 socket.as_raw_fd(),
                 SocketSnapshot::Udp(socket.take_snapshot(stream)),
             ),
-        }
+        })
     }
 }
 

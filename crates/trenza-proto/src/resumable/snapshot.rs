@@ -91,6 +91,11 @@ impl StreamSnapshot {
         self.kind
     }
 
+    /// The offset of the next byte to write, unless the stream has ended.
+    pub fn find_written_offset(&self) -> Option<u64> {
+        self.end.is_none().then_some(self.send.end_offset)
+    }
+
     /// Makes the restored stream return `bytes` again, which must be the last ones that were read.
     pub fn unread_bytes(&mut self, bytes: &[u8]) {
         if !bytes.is_empty() {

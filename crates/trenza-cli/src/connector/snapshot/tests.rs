@@ -19,8 +19,9 @@ fn create_snapshot() -> Snapshot {
     ];
     let create_socket = |index: usize| match inbound.get(index) {
         Some(inbound) => json!({"Tcp": {
-            "address": "192.0.2.1:6", "read_length": 7, "has_forwarded_fin": true, "inbound": inbound,
-            "reset": (["Close", "CloseWithUnreadInput", "Abort"].get(index)),
+            "address": "192.0.2.1:6", "read_length": 7, "read_segment_count": 37,
+            "has_forwarded_fin": true, "inbound": inbound,
+            "reset": (["Close", "CloseWithUnreadInput", "Abort", "Response"].get(index)),
         }}),
         None => json!({"Udp": {"address": "[fe80::1]:8", "scope_id": 9, "header": [10]}}),
     };
@@ -74,7 +75,7 @@ fn create_snapshot() -> Snapshot {
 fn the_encoding_changes_only_with_the_format_version() {
     let bytes = create_snapshot().encode().unwrap();
     let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
-    assert_eq!((FORMAT_VERSION, digest.as_str()), (1, "2ffeb6f3b70add38"));
+    assert_eq!((FORMAT_VERSION, digest.as_str()), (1, "e59a49709f0f32bc"));
     assert_eq!(Snapshot::decode(&bytes).unwrap().encode().unwrap(), bytes);
 }
 

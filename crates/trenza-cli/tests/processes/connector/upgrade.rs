@@ -180,7 +180,14 @@ fn each_short_connection_reaches_the_service_once() {
 #[test]
 fn the_streams_of_a_vehicle_without_coverage_continue() {
     let mut testbed = start_connector_testbed(2, 1);
-    let feeds = start_busy_feeds(&testbed);
+    let mut feeds = start_busy_feeds(&testbed);
+    // These short messages fill their stream, so that the relay holds one at each upgrade.
+    let commands = testbed.connect(0, Service::Records).unwrap();
+    let rate = FeedRate {
+        message_bytes: 300,
+        interval: Duration::from_millis(2),
+    };
+    feeds.push(Feed::start(&commands.server, &commands.client, rate).unwrap());
     let [aborted, finished] = [(); 2].map(|()| testbed.connect(0, Service::Records).unwrap());
     set_outages(&mut testbed, &[0], &Direction::BOTH);
     let no_linger = Some(Duration::ZERO);

@@ -23,7 +23,7 @@ pub struct InputCheck {
     /// When the checks so far are paid for.
     paid_time: Instant,
     /// The relay's data segments at the latest check that found all of them read.
-    read_segment_count: Option<u32>,
+    pub read_segment_count: Option<u32>,
 }
 
 impl InputCheck {

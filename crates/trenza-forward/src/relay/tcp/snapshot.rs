@@ -23,7 +23,9 @@ const UNKNOWN_ADDRESS: (Ipv4Addr, u16) = (Ipv4Addr::UNSPECIFIED, 1);
 #[derive(Debug, Deserialize, Serialize)]
 pub struct TcpSnapshot {
     pub address: SocketAddr,
-    read_length: u64,
+    pub read_length: u64,
+    /// See `InputCheck::read_segment_count`.
+    read_segment_count: Option<u32>,
     has_forwarded_fin: bool,
     inbound: InboundSnapshot,
     /// `None` until the relay has seen a reset.
@@ -59,6 +61,8 @@ impl ProgramSocket {
             TcpSnapshot {
                 address: self.stream.peer_addr().unwrap_or(UNKNOWN_ADDRESS.into()),
                 read_length: each.read_length,
+                read_segment_count: (each.input_check.as_ref())
+                    .and_then(|check| check.read_segment_count),
                 has_forwarded_fin: each.has_forwarded_fin,
                 inbound: match each.inbound {
                     Inbound::Unconfirmed => InboundSnapshot::Unconfirmed,
@@ -88,6 +92,9 @@ impl ProgramSocket {
         let socket = Self::for_service(TcpStream::from_std(descriptor.into())?, counters);
         socket.update(|each| {
             each.read_length = snapshot.read_length;
+            if let Some(check) = &mut each.input_check {
+                check.read_segment_count = snapshot.read_segment_count;
+            }
             each.has_forwarded_fin = snapshot.has_forwarded_fin;
             each.inbound = match snapshot.inbound {
                 InboundSnapshot::Unconfirmed => Inbound::Unconfirmed,

@@ -55,7 +55,7 @@ pub(super) struct Directions {
     /// What has been read from the stream, and waits for room in the socket.
     pub unwritten_bytes: Vec<u8>,
     syn_counter: SynCounter,
-    input_check: Option<Box<InputCheck>>,
+    pub input_check: Option<Box<InputCheck>>,
     waker: Option<Waker>,
 }
 
