@@ -29,3 +29,5 @@ An independent check of the upgrade, by a model, met the present rule's cost: a 
 The hole outweighs the refused recording, which stays on its vehicle. A vehicle's bytes with the new file may now be at most three times those that stay free, so f is 3/4.
 One half would refuse a lone file of 70% of the free space, which worked before, and 5/6 would admit the 7 MB file that blocked a 3 MB one in an 8 MiB store (`store_filled_by_one_file`).
 A file that exceeded the free space used to skip the share, and could then take the space of idle uploads; it no longer does.
+
+That refused, for good, a recording of 3,800 MiB that c840116 had saved in a store of 3,864 MiB. The reserve now ends at 48 MiB, which keeps reports flowing; another vehicle's recording then waits for the consumer.

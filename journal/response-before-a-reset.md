@@ -112,3 +112,18 @@ The feed is late in 29 of 29 statuses, direct and through a connector.
 (`realtime_response_after_client_half_close`). That client sees an error, whereas nothing showed the wrong status.
 
 **Still open.** If both programs half-close, the stream can end cleanly before the reset, as with commit 6fe6360: `readiness_with_rejecting_service_and_half_closed_client`.
+
+## Waiting for the last byte instead of for progress
+
+**Problem.** A response was dropped after 3 s without progress, or if its close came over 1 s after its last byte. A resumable stream reports its progress every 2.5 s, so a congested link of 650 ms cut 6 of 12 responses.
+
+| Option | Result |
+| --- | --- |
+| A frame that ends the stream in a reset after a given offset | Not built: released agents would need the wait anyway, and a client that does not read would never get the reset |
+| Ping the other relay, and count answers instead of seconds | Kept. A ping also makes a resumable stream report at once. An outage has no answers; twelve answers without progress show a reader that has stopped. 12 of 12 responses arrive on that link, in one run with a different workload |
+| No deadline for any reset of a service without a FIN | Failed: `a_request_that_is_aborted_during_an_outage_is_not_delivered_afterwards` delivered a service's aborted 60 kB. The guess that a service never cancels in that way was wrong |
+| No deadline only with evidence of unread input | Not built: a service that responds and closes at once leaves no socket to ask |
+| No deadline for a service on this host, unless its socket was seen without unread input | Kept. `sock_diag` is asked when the service's bytes are forwarded, at most once a second after a burst of four |
+
+**Limits.** The relay's own socket is the same after both ends, with and without a FIN (`without_a_forward_a_close_with_unread_input_is_indistinguishable_from_an_abort`). A service on another host, or one that shuts down first,
+therefore loses its response in an outage of over 3 s, and its client gets a reset. A local service that aborts before its bytes are checked has them delivered after the outage, followed by the reset.

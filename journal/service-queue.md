@@ -20,3 +20,13 @@ On a loaded host, a thread returned its socket after that of the next attempt, a
 **Cost.** A connection's second segment and its FIN wait for one backend RTT and a poll, from 1 ms. The kernel has no event for an ACK that the relay could tell from a reset.
 
 **Limit.** A connection whose client sends nothing has no segment to repeat. If its handshake is dropped, a service that speaks first never sees it, as without a forward.
+
+## Complete messages at a hung service
+
+**Problem.** A service that accepted nothing for 12 s lost 273 of 300 messages, whose clients had closed and saw no reset.
+
+A failure now only notifies a waiter, which stays in its position if its stream's end has arrived. Queueing it again would have let later messages overtake it.
+Keeping every stream with bytes was not built, because a reset is what moves an open feed away from a dead host.
+
+An immediate refusal still resets a complete message. Whether its FIN has arrived by then is a race, and a half-closed client expects the reset. The agent could keep the bytes and try another gateway,
+but code 3 also ends streams whose bytes a service has seen, so that needs a new code and a capability.

@@ -32,7 +32,8 @@ A restore over the store in use destroys files by itself. Both are in docs/store
 | A new gateway began a store in a mounted root during a restore, and `tar` replaced a saved file | A root with directories needs `.trenza` or a command | Inferring a restore from modes and times, as before |
 | A stop within 10 s of a receipt wrote no generation | It now does | One for each receipt, which adds four syncs |
 
-A restore that has reached only `.trenza/v1` has the entries of a store of release 6558d14, and a gateway without a record still uses it. That is an expected failure.
+A restore that has reached only `.trenza/v1` has the entries of a store of release 6558d14, and no record. The state directory tells them apart: one that has no `endpoint-secret` at a start gets a marker, and never migrates a store.
+Accepting the markers of c840116 would have let a new node join an old cluster without a step, but a restore of such a store has them too.
 
 ## S3
 

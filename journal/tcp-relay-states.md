@@ -22,3 +22,23 @@ within 3 s. The relay's socket is the same as after a close with unread input. A
 
 **A longer flush through a connector failed.** A resumable stream reports its progress only every 2.5 s, which delays each such reset by that time and uses most of the 3 s. Adding 2.5 s to the
 timeout truncated 4 of 12 responses instead of 6 (one run each, 650 ms, 500 kbit/s, 2% loss), and delivered a request that had been aborted in an outage. It was reverted. A report on demand is not built.
+
+## A keepalive probe looked like a SYN
+
+**Problem.** A request that was aborted within 2 s of a keepalive probe arrived beside its retry from the same port. Both histories give the socket the same error and counts.
+
+| Option | Result |
+| --- | --- |
+| Sample the counts more often | Not built: it only narrows the doubt to one RTT |
+| The namespace's `TCPSYNChallenge` counter | Not built: any other reused port restores the doubt |
+| Tell the resets apart by their ACK flag | Not built: a filter shows a flag only by dropping the segment, and the flag depends on the client's stack |
+| Drop SYNs on every stalled socket | Not built: each reused port would wait 1 s for its repeated SYN, 10 to 15 times in 2,000 messages and more in a longer outage |
+| Admit either SYNs or other segments, and change when the blocked kind arrives | Kept. A closed client sends nothing but the SYN of its port's next user, so it pays nothing. A live one loses one probe |
+
+The filter starts 750 ms after the FIN, so a message that leaves within a satellite's RTT costs no system call for it.
+
+## False clean ends in a rolling upgrade
+
+A checker, written by a model, reported ten ends of file without a shutdown. It excuses one only if the same program's write fails within 0.1 s, and those runs lagged by up to 1.7 s.
+Two runs that recorded the socket's state at each of 3,465 ends of file found four without a shutdown. None had received a FIN, and each program's write had [taken the reset](reset-taken-by-a-writer.md).
+The ten themselves were not reproduced. Of three deliveries 3 s after an abort, two followed a stall of a link, whose queue keeps its packets. The third was a service's reset on a satellite link, where bytes that make progress precede it.
