@@ -255,3 +255,20 @@ fn a_response_flows_while_a_half_closed_request_is_stalled() {
     });
     assert_eq!(read_to_end(&server), b"request");
 }
+
+#[test]
+#[should_panic(expected = "the message was dropped")]
+fn known_issue_a_complete_message_waits_for_a_service_that_refuses() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let forward = add_extra_forward(&mut testbed);
+    let address = SocketAddr::from((testbed.ip(), 30001));
+    add_extra_service(&mut testbed, address);
+    testbed.start().unwrap();
+    connect(forward).write_all(b"message").unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+
+    let listener = TcpListener::bind(address).unwrap();
+    (SockRef::from(&listener).set_read_timeout(Some(Duration::from_secs(10)))).unwrap();
+    let (server, _) = retry_interrupted(|| listener.accept()).expect("the message was dropped");
+    assert!(read_to_end(&server).ends_with(b"message"));
+}
