@@ -30,3 +30,9 @@ A connected socket never sees them, so nothing could say why a TFTP client got n
 and each send names the destination. A send and a receive on loopback took 4.21 to 4.28 µs, against 3.80 to 4.16 µs (three alternating runs).
 
 **Tests.** `relay::udp::ports`, and `tests/known_issues/test_udp.py`.
+
+## A full state directory
+
+A reboot lost every owner that a full disk had not saved. Refusing flows without a record would make feeds depend on a disk, and ports chosen by a hash of the vehicle's name leave a busy vehicle too few.
+An empty file needs no block, so its name now records each quarter of a pool that is in use; a process prefers one quarter, so three stay free after the reboot.
+The first version marked only the ephemeral range at the start, and a kill preceded its pass in 7 of 17 loaded runs. It now marks the whole quarter, and a claim creates its marker itself once saves fail. A read-only disk is still an expected failure.

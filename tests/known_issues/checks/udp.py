@@ -270,7 +270,9 @@ def check_udp_late_datagram_of_another_service(has_trigger: bool) -> None:
     assert status["dropped_datagram_count"] == 0, status
 
 
-def check_udp_ports_after_reboot_without_records(has_trigger: bool) -> None:
+def check_udp_ports_after_reboot_without_records(
+    has_trigger: bool, is_read_only: bool = False
+) -> None:
     """Ports stay their vehicle's across a reboot, although the state directory was full."""
     pool = SmallPool(4)
     run_shell("mkdir gateway-0.state; mount -t tmpfs -o size=1m disk gateway-0.state")
@@ -281,6 +283,8 @@ def check_udp_ports_after_reboot_without_records(has_trigger: bool) -> None:
         with contextlib.suppress(OSError):
             Path("gateway-0.state/filler").write_bytes(bytes(2 << 20))
     pool.gateways[0].start_process()
+    if has_trigger and is_read_only:
+        run_shell("chattr +i gateway-0.state")
     addresses = pool.open_flows(0, 0, 4)
     if len(addresses) != 4:
         raise SetupError("the first vehicle's flows have not reached the service")
@@ -288,6 +292,13 @@ def check_udp_ports_after_reboot_without_records(has_trigger: bool) -> None:
         pool.wait_for_records(0, addresses)
     pool.gateways[0].stop_process()
     pool.stop_vehicle(0, signal.SIGKILL)
+    if is_read_only:
+        run_shell("chattr -i gateway-0.state")
     simulate_reboot()
     pool.gateways[0].start_process()
     assert not pool.open_flows(1, 0, 4), "another vehicle got a port after the reboot"
+
+
+def check_udp_ports_after_reboot_with_read_only_state(has_trigger: bool) -> None:
+    """Likewise if the state directory became read-only."""
+    check_udp_ports_after_reboot_without_records(has_trigger, is_read_only=True)

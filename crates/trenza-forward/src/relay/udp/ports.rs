@@ -11,10 +11,10 @@ mod recorder;
 mod records;
 mod table;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
@@ -23,7 +23,7 @@ use socket2::Socket;
 use tracing::warn;
 use trenza_linux::boot_id::read_boot_id;
 
-use self::markers::list_markers;
+use self::markers::{Marker, check_for_space, list_markers};
 use self::ownership::Owner;
 pub use self::ownership::{PoolUsage, PortShortage};
 use self::pool::Pool;
@@ -76,6 +76,7 @@ pub struct UdpSource {
 
 /// The UDP source ports of a process, for all its services.
 pub struct UdpSources {
+    state_directory: PathBuf,
     table_name_prefix: String,
     partition: u16,
     pools: Mutex<HashMap<PoolKey, Arc<Pool>>>,
@@ -91,6 +92,8 @@ struct SaveState {
     start_time: Option<Instant>,
     /// Why the latest save has failed.
     error: Option<String>,
+    /// The markers that claims have tried to create since the last successful save.
+    claimed_markers: HashSet<Marker>,
 }
 
 impl UdpSources {
@@ -99,12 +102,18 @@ impl UdpSources {
     pub fn open(state_directory: &Path, partition: u16) -> Arc<Self> {
         let (claims, claim_receiver) = mpsc::sync_channel(1);
         let sources = Arc::new(Self {
+            state_directory: state_directory.to_owned(),
             table_name_prefix: build_name_prefix(),
             partition,
             pools: Mutex::default(),
             service_ports: Mutex::default(),
             claims,
-            save_state: Mutex::default(),
+            save_state: Mutex::new(SaveState {
+                error: check_for_space(state_directory)
+                    .err()
+                    .map(|error| error.to_string()),
+                ..SaveState::default()
+            }),
         });
         let (path, boot_id) = (state_directory.join("udp-ports"), read_boot_id());
         let content = fs_err::read(&path).unwrap_or_else(|error| {
@@ -114,12 +123,9 @@ impl UdpSources {
             Vec::new()
         });
         let markers = list_markers(state_directory);
-        let unsaved_pools = markers.iter().map(|marker| {
-            (
-                marker.key,
-                marker.build_pool(&list_ephemeral_ports(), read_time_s()),
-            )
-        });
+        let unsaved_pools = markers
+            .iter()
+            .map(|marker| (marker.key, marker.build_pool(read_time_s())));
         let saved_pools = parse_records(&content, &boot_id, read_time_s());
         for (key, restored) in saved_pools.into_iter().chain(unsaved_pools) {
             if let Err(error) = sources.restore_pool(key, restored) {
@@ -174,6 +180,7 @@ impl UdpSources {
         let (mut socket, usable_ports) = (create_socket(source)?, self.list_usable_ports(pool.key));
         let vehicle = Owner::from_name(vehicle_name);
         let port = pool.bind_socket(&mut socket, source, &usable_ports, vehicle)?;
+        self.mark_unsaved_port(&pool, &socket)?;
         let _ = self.claims.try_send(());
         // With port 0, Linux accepts every port of that host (`compute_score` in udp.c), so the flow
         // can report a reply from another port.
@@ -222,6 +229,29 @@ impl UdpSources {
             format!("a reboot would lose the owners of UDP source ports: state_directory: {cause}")
         }));
         warnings
+    }
+
+    /// While saves fail, a marker precedes the first use of its quarter, since a crash can precede the
+    /// recorder's next pass. The disk has just answered, so this does not wait for one that hangs.
+    fn mark_unsaved_port(&self, pool: &Pool, socket: &Socket) -> io::Result<()> {
+        if self.save_state.lock().unwrap().error.is_some() {
+            let port = socket
+                .local_addr()?
+                .as_socket()
+                .map_or(0, |address| address.port());
+            let marker = Marker::for_port(pool.key, pool.table.read_or_create_id()?, port);
+            let is_new = self
+                .save_state
+                .lock()
+                .unwrap()
+                .claimed_markers
+                .insert(marker);
+            if is_new {
+                // The status already reports the failure of the disk.
+                let _ = marker.create_file(&self.state_directory);
+            }
+        }
+        Ok(())
     }
 
     fn restore_pool(&self, key: PoolKey, restored: RestoredPool) -> io::Result<()> {

@@ -4,7 +4,7 @@
 //! marker. A process that lacks the marker's table treats that whole quarter as owned.
 
 use std::collections::HashSet;
-use std::io;
+use std::io::{self, Write};
 use std::path::Path;
 
 use super::PoolKey;
@@ -32,14 +32,18 @@ impl Marker {
         }
     }
 
-    /// Gives the quarter's `usable_ports` to an unknown owner.
-    pub fn build_pool(self, usable_ports: &[u16], now_s: u64) -> RestoredPool {
-        let ports = usable_ports.iter().filter(|port| *port % 4 == self.quarter);
+    /// Gives all of the quarter's ports to an unknown owner, since the ephemeral range may change.
+    pub fn build_pool(self, now_s: u64) -> RestoredPool {
+        let ports = (1..=u16::MAX).filter(|port| port % 4 == self.quarter);
         let mut pool = RestoredPool::default();
         pool.table_id = Some(self.table_id);
-        (pool.entries)
-            .extend(ports.map(|port| (*port, Entry::new_released(Owner::UNKNOWN, now_s))));
+        (pool.entries).extend(ports.map(|port| (port, Entry::new_released(Owner::UNKNOWN, now_s))));
         pool
+    }
+
+    /// The caller syncs the directory.
+    pub fn create_file(self, state_directory: &Path) -> io::Result<()> {
+        fs_err::File::create(state_directory.join(self.to_name())).map(drop)
     }
 
     fn to_name(self) -> String {
@@ -66,6 +70,11 @@ impl Marker {
     }
 }
 
+/// Fails if `state_directory` has no block for a record.
+pub fn check_for_space(state_directory: &Path) -> io::Result<()> {
+    tempfile::tempfile_in(state_directory)?.write_all(b"\n")
+}
+
 /// An unreadable directory has none.
 pub fn list_markers(state_directory: &Path) -> HashSet<Marker> {
     let entries = state_directory.read_dir().into_iter().flatten().flatten();
@@ -79,7 +88,7 @@ pub fn replace_markers(
     markers: &HashSet<Marker>,
 ) -> io::Result<()> {
     for marker in markers.difference(previous) {
-        fs_err::File::create(state_directory.join(marker.to_name()))?;
+        marker.create_file(state_directory)?;
     }
     fs_err::File::open(state_directory)?.sync_all()?;
     for marker in previous.difference(markers) {
@@ -105,10 +114,8 @@ mod tests {
         replace_markers(directory.path(), &HashSet::new(), &first).unwrap();
         replace_markers(directory.path(), &first, &second).unwrap();
         assert_eq!(list_markers(directory.path()), second);
-        let pool = Marker::for_port(key, 1, 5).build_pool(&Vec::from_iter(1..9), 0);
-        assert_eq!(
-            HashSet::from_iter(pool.entries.into_keys()),
-            HashSet::from([1, 5])
-        );
+        let pool = Marker::for_port(key, 1, 5).build_pool(0);
+        assert_eq!(pool.entries.len(), 1 << 14);
+        assert!(pool.entries.keys().all(|port| port % 4 == 1));
     }
 }

@@ -14,11 +14,11 @@ use std::time::{Duration, Instant};
 use tracing::warn;
 use trenza_linux::state_file::replace_file;
 
-use super::markers::{Marker, replace_markers};
+use super::markers::{Marker, check_for_space, replace_markers};
 use super::ownership::{Entry, Owner};
 use super::pool::Pool;
 use super::records::Record;
-use super::{PoolKey, SaveState, UdpSources, read_time_s};
+use super::{PoolKey, UdpSources, read_time_s};
 
 /// How often the tables are checked for the changes of other processes.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -77,8 +77,11 @@ impl Recorder {
             has_failed = error.is_some();
             // The status already reports the failure of the disk.
             let _ = self.update_markers(&sources, has_failed);
-            let start_time = None;
-            *sources.save_state.lock().unwrap() = SaveState { start_time, error };
+            {
+                let mut state = sources.save_state.lock().unwrap();
+                (state.start_time, state.error) = (None, error);
+                state.claimed_markers.retain(|_| has_failed);
+            }
             std::thread::sleep(if has_failed {
                 POLL_INTERVAL
             } else {
@@ -100,8 +103,8 @@ impl Recorder {
             let ports = owned.map(|(port, _)| port).chain(pool.list_queued_ports());
             markers.extend(ports.map(|port| Marker::for_port(pool.key, table_id, port)));
         }
-        if let Some(directory) = self.path.parent().filter(|_| markers != self.markers) {
-            replace_markers(directory, &self.markers, &markers)?;
+        if markers != self.markers {
+            replace_markers(&sources.state_directory, &self.markers, &markers)?;
             self.markers = markers;
         }
         Ok(())
@@ -127,6 +130,10 @@ impl Recorder {
             }
         }
         self.file = match file {
+            // Only a write shows that the disk has recovered.
+            None if lines.is_empty() && sources.save_state.lock().unwrap().error.is_some() => {
+                return check_for_space(&sources.state_directory);
+            }
             file if lines.is_empty() => file,
             Some(mut file) => {
                 file.write_all(&lines)?;
