@@ -32,7 +32,7 @@ use crate::check::monitor_credentials;
 use crate::config::{AgentConfig, ClassName, Config, FixedKeys, LinkConfig, Role};
 use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
-use crate::routing::set_gateways;
+use crate::routing::{StartFailure, set_gateways, start_agent_host};
 use crate::status::http;
 
 /// How long a stopping agent waits for its resets and last report to be confirmed: three satellite round trips.
@@ -43,6 +43,7 @@ pub struct Agent {
     pub endpoint: Endpoint,
     forwards: Vec<Arc<Forward>>,
     pub tunnel: Option<Tunnel>,
+    tunnel_failure: Option<StartFailure>,
     uploads: Arc<UploadRelay>,
     spool: Option<Spool>,
     reporter: Reporter,
@@ -106,6 +107,12 @@ impl Agent {
         let http_listener = http::bind_listener(&mut config.metrics_listen)?;
         let mut client_config = build_client_config(&config)?;
         configure_client(&mut client_config);
+        // The endpoint's first packets and lookups must find the rules that keep them out of the tunnel.
+        let (device, tunnel_failure) = StartFailure::catch(
+            config.tunnel.as_ref().map(|tunnel| &tunnel.interface),
+            !config.forwards.is_empty() || config.spool_directory.is_some(),
+            (config.tunnel.as_ref()).map(|tunnel| start_agent_host(&config, tunnel)),
+        )?;
         let endpoint = Endpoint::client(client_config)?;
         monitor_credentials(
             &endpoint,
@@ -126,8 +133,8 @@ impl Agent {
             );
             forwards.push(Forward::spawn(forward, dialer, &config.state_directory)?);
         }
-        let tunnel = (config.tunnel.as_ref())
-            .map(|tunnel| Tunnel::spawn(&config, tunnel, &endpoint))
+        let tunnel = (config.tunnel.as_ref().zip(device))
+            .map(|(tunnel, device)| Tunnel::spawn(&config, tunnel, device, &endpoint))
             .transpose()?;
         let carries_bulk = config.carries_class(ClassName::Bulk);
         let uploads = Arc::new(UploadRelay::new(
@@ -149,6 +156,7 @@ impl Agent {
             endpoint,
             forwards,
             tunnel,
+            tunnel_failure,
             uploads,
             spool,
         });
@@ -212,6 +220,8 @@ impl StatusSource for Agent {
             links: self.describe_links(&self.endpoint.link_stats()),
             usage: self.reporter.get_usage(),
             forwards: self.forwards.iter().map(|f| f.get_status()).collect(),
+            tunnel: (self.tunnel.as_ref().map(Tunnel::get_status))
+                .or_else(|| self.tunnel_failure.as_ref().map(StartFailure::describe)),
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
             uploads: self.uploads.get_status(),
             spool: self.spool.as_ref().map(Spool::get_status),

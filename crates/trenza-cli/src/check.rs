@@ -4,19 +4,24 @@ use std::io::{Write, stderr, stdout};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::thread::CapabilitySet;
 use rustls::CertificateError;
 use rustls::pki_types::UnixTime;
 use trenza::{Endpoint, PeerIdentity};
 use trenza_proto::Side;
 use trenza_proto::tls::{PeerRoles, build_client_tls};
+use trenza_tunnel::host::{self, HostOptions};
 
 use crate::config::{AnyConfig, Name, Role, TlsFiles};
+use crate::routing;
 use crate::status::describe_expiry;
 
 pub fn run(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
-    let (files, state_directory, role) = match AnyConfig::load(path)? {
+    let config = AnyConfig::load(path)?;
+    let tunnel = routing::build_options(&config);
+    let (files, state_directory, role) = match config {
         AnyConfig::Agent(config) => {
             if config.spool_directory.is_some() {
                 (trenza_upload::ensure_spool_support().context("key spool_directory"))
@@ -51,7 +56,36 @@ pub fn run(path: &Path) -> Result<()> {
     for warning in list_warnings(&files, &state_directory) {
         writeln!(stderr(), "warning: {warning}")?;
     }
+    if let Some(options) = tunnel {
+        check_tunnel(&options, &files, role).with_context(describe)?;
+    }
     Ok(writeln!(stdout(), "{} is valid", path.display())?)
+}
+
+/// What depends on the host is only a warning, since the file may be meant for another host or another user.
+fn check_tunnel(options: &HostOptions, files: &TlsFiles, role: Role) -> Result<()> {
+    let mut warnings = host::list_warnings(options)?;
+    let capabilities = rustix::thread::capabilities(None)?.effective;
+    if !capabilities.contains(CapabilitySet::NET_ADMIN) {
+        warnings.push(
+            "this user lacks CAP_NET_ADMIN, which the tunnel needs; the packaged units have it"
+                .into(),
+        );
+    }
+    if !Path::new("/dev/net/tun").exists() {
+        warnings.push("/dev/net/tun is missing; load the kernel module tun".into());
+    }
+    for warning in warnings {
+        writeln!(stderr(), "warning: key tunnel: {warning}")?;
+    }
+    if let Role::Vehicle = role {
+        let describe = || format!("key tls.certificate: {}", files.certificate.display());
+        routing::read_networks(&files.to_credential_files()).with_context(describe)?;
+        if let Some(error) = routing::find_missing_network(options) {
+            bail!("{}: {error}", describe());
+        }
+    }
+    Ok(())
 }
 
 /// Makes `endpoint` judge changed `files` as `trenza check` does. The present ones only cause warnings, because

@@ -25,7 +25,7 @@ use trenza::CredentialFiles;
 pub use trenza_forward::service::ServiceConfig;
 pub use trenza_upload::StoreLocation;
 pub use trenza_wire::values::{ClassName, HostPort, Name, Protocol};
-pub use tunnel::{AgentTunnel, ConnectorTunnel, GatewayTunnel};
+pub use tunnel::{AgentTunnel, ConnectorTunnel, GatewayTunnel, InterfaceName};
 
 pub use self::fixed_keys::FixedKeys;
 
@@ -178,6 +178,17 @@ fn select_protocol<T>(tcp: Option<T>, udp: Option<T>, keys: &str) -> Result<(Pro
         (None, Some(address)) => Ok((Protocol::Udp, address)),
         _ => Err(anyhow!("exactly one of {keys} must be set")),
     }
+}
+
+/// Fails if one of `names` is that of the service which carries the IP tunnel.
+fn ensure_unreserved<'a>(key: &str, names: impl IntoIterator<Item = &'a Name>) -> Result<()> {
+    let name = Name::tunnel();
+    let is_used = names.into_iter().any(|other| *other == name);
+    ensure!(
+        !is_used,
+        "key {key}: \"{name}\" is reserved for the IP tunnel"
+    );
+    Ok(())
 }
 
 pub fn ensure_unique<T>(key: &str, values: impl IntoIterator<Item = T>) -> Result<()>

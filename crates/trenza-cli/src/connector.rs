@@ -46,6 +46,7 @@ use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
 use crate::control::{ControlHandler, StatusSource};
 use crate::daemon::{DaemonArguments, build_transport_config, notify_readiness, run_reload};
+use crate::routing::StartFailure;
 use crate::status::http;
 
 const SIGNALS: [Signal; 4] = [
@@ -71,6 +72,7 @@ struct ConnectorContext {
     liveness_port: Option<u16>,
     services: Arc<Services>,
     tunnel: Option<Arc<Tunnel>>,
+    tunnel_failure: Option<StartFailure>,
     acceptor: Acceptor,
     authorizer: Arc<Authorizer>,
     /// Holds a token for each gateway that watches the announcements.
@@ -118,6 +120,12 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     };
     let services = Services::new(&config.state_directory, config.listen.port());
     let instance = (predecessor.as_ref()).map_or_else(rand::random, |(_, each)| each.instance);
+    let (tunnel, tunnel_failure) = StartFailure::catch(
+        config.tunnel.as_ref().map(|tunnel| &tunnel.interface),
+        !config.services.is_empty(),
+        (config.tunnel.as_ref())
+            .map(|tunnel| Tunnel::start(tunnel, server_config.worker_count, path)),
+    )?;
     let context = Arc::new(ConnectorContext {
         instance: InstanceId(instance),
         liveness_port: liveness::spawn_listener(&config, InstanceId(instance)),
@@ -125,9 +133,8 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         waiting_streams: WaitingStreams::default(),
         drain: CancellationToken::new(),
         services,
-        tunnel: (config.tunnel.as_ref())
-            .map(|tunnel| Tunnel::start(tunnel, server_config.worker_count, path))
-            .transpose()?,
+        tunnel,
+        tunnel_failure,
         acceptor: Acceptor::new(acceptor_config),
         authorizer: Authorizer::new(verifier.map_err(EndpointError::Credentials)?),
         gateways: TaskTracker::new(),
@@ -258,6 +265,8 @@ impl StatusSource for Connector {
             gateway_count: self.context.gateways.len(),
             vehicle_count: self.context.authorizer.count_vehicles(),
             services: self.context.services.get_status(),
+            tunnel: (self.context.tunnel.as_deref().map(Tunnel::get_status))
+                .or_else(|| (self.context.tunnel_failure.as_ref()).map(StartFailure::describe)),
             resumable: self.context.acceptor.stats().into(),
             credentials: self.endpoint.credential_status().into(),
             transport: self.endpoint.stats().into(),

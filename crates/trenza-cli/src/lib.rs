@@ -14,7 +14,7 @@ mod demo;
 pub mod embedded;
 mod emulate;
 mod gateway;
-pub mod routing;
+mod routing;
 mod send_command;
 mod status;
 mod store_command;

@@ -1,5 +1,7 @@
 //! The tunnel's device and routes on an agent's or a connector's host, and `trenza tunnel`.
 
+mod status;
+
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::path::Path;
@@ -13,6 +15,7 @@ use trenza_pki::NetworkClaim;
 use trenza_tunnel::IpNet;
 use trenza_tunnel::host::{self, Host, HostOptions, RoutingPolicy, Uplink};
 
+pub use self::status::{StartFailure, describe_tunnel};
 use crate::config::{
     AgentConfig, AgentTunnel, AnyConfig, ConfigArgument, ConnectorTunnel, HostPort,
 };
@@ -88,6 +91,13 @@ pub fn build_options(config: &AnyConfig) -> Option<HostOptions> {
 pub fn read_networks(files: &CredentialFiles) -> Result<Vec<IpNet>> {
     let identity = PeerIdentity::new(files.load()?.certificates);
     Ok(NetworkClaim::from_identity(&identity)?.networks().to_vec())
+}
+
+/// Says so if a vehicle's certificate has no network, since connectors then drop all of its packets.
+pub fn find_missing_network(options: &HostOptions) -> Option<String> {
+    (options.local_networks.is_empty()).then(|| {
+        "the certificate has no network for the tunnel; renew it with `trenza cert issue --renew --network NETWORK`".into()
+    })
 }
 
 fn start_host(

@@ -171,6 +171,11 @@ impl Host {
         });
     }
 
+    /// The present options.
+    pub fn get_options(&self) -> HostOptions {
+        self.options.borrow().clone()
+    }
+
     /// The result of the latest inspection.
     pub fn get_status(&self) -> HostStatus {
         self.status.borrow().clone()

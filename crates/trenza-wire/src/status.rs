@@ -5,6 +5,7 @@ mod connector;
 mod credentials;
 mod fleet;
 mod report;
+mod tunnel;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ pub use self::connector::*;
 pub use self::credentials::*;
 pub use self::fleet::*;
 pub use self::report::*;
+pub use self::tunnel::*;
 use crate::control::ServiceState;
 use crate::values::{ClassName, Name, Protocol};
 
@@ -36,9 +38,20 @@ impl Status {
         }
     }
 
+    pub fn tunnel(&self) -> Option<&TunnelStatus> {
+        match self {
+            Self::Agent(agent) => agent.tunnel.as_ref(),
+            Self::Gateway(_) => None,
+            Self::Connector(connector) => connector.tunnel.as_ref(),
+        }
+    }
+
     /// Whether a gateway accepts connections, or every connection of an agent has a working link and
-    /// its `realtime` data is within the bound.
+    /// its `realtime` data is within the bound. A tunnel must also be up.
     pub fn is_ready(&self) -> bool {
+        if self.tunnel().is_some_and(|tunnel| !tunnel.up) {
+            return false;
+        }
         match self {
             Self::Gateway(gateway) => !gateway.draining,
             Self::Connector(connector) => connector.gateway_count > 0,
@@ -58,6 +71,8 @@ pub struct AgentStatus {
     pub links: Vec<AgentLinkStatus>,
     pub usage: MonthlyUsage,
     pub forwards: Vec<ForwardStatus>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tunnel: Option<TunnelStatus>,
     pub upload_connection: Option<ConnectionStatus>,
     pub uploads: UploadStatus,
     pub spool: Option<SpoolStatus>,
@@ -70,7 +85,8 @@ pub struct AgentStatus {
 impl AgentStatus {
     pub fn list_connections(&self) -> impl Iterator<Item = &ConnectionStatus> {
         let forwards = self.forwards.iter().map(|forward| &forward.connection);
-        forwards.chain(&self.upload_connection)
+        let tunnel = self.tunnel.iter().flat_map(|tunnel| &tunnel.connections);
+        forwards.chain(tunnel).chain(&self.upload_connection)
     }
 }
 

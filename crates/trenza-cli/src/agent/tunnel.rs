@@ -3,21 +3,23 @@
 mod rtt;
 mod sessions;
 
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use trenza::{Class, Endpoint};
+use trenza_tunnel::VehicleTunnel;
 use trenza_tunnel::host::Host;
-use trenza_tunnel::{Stats, VehicleTunnel};
 use trenza_wire::control::ServiceState;
+use trenza_wire::status::TunnelStatus;
 
 use self::sessions::Sessions;
 use super::dialer::Dialer;
 use super::forward::FeedSample;
 use crate::config::{AgentConfig, AgentTunnel, ClassName};
-use crate::routing::start_agent_host;
+use crate::routing::describe_tunnel;
 
 pub struct Tunnel {
     pub host: Arc<Host>,
@@ -28,9 +30,13 @@ pub struct Tunnel {
 }
 
 impl Tunnel {
-    /// Creates the device and its routes, and starts asking for sessions.
-    pub fn spawn(config: &AgentConfig, tunnel: &AgentTunnel, endpoint: &Endpoint) -> Result<Self> {
-        let (host, mut queues) = start_agent_host(config, tunnel)?;
+    /// Starts reading the device, and asking for sessions.
+    pub fn spawn(
+        config: &AgentConfig,
+        tunnel: &AgentTunnel,
+        (host, mut queues): (Arc<Host>, Vec<OwnedFd>),
+        endpoint: &Endpoint,
+    ) -> Result<Self> {
         let queue = queues.pop().context("the tunnel's device has no queue")?;
         let data_path = Arc::new(VehicleTunnel::start(tunnel.options.clone(), queue)?);
         let is_used = |name: &ClassName| {
@@ -56,9 +62,15 @@ impl Tunnel {
         join_all(clients.iter().map(|client| client.deliver_resets())).await;
     }
 
-    #[allow(dead_code)]
-    pub fn get_stats(&self) -> Stats {
-        self.data_path.get_stats()
+    pub fn get_status(&self) -> TunnelStatus {
+        TunnelStatus {
+            connections: self
+                .dialers
+                .iter()
+                .map(|dialer| dialer.get_status())
+                .collect(),
+            ..describe_tunnel(&self.host, self.data_path.get_stats(), self.is_up())
+        }
     }
 
     /// Whether a connector has issued a session, and has not been silent for long.

@@ -122,6 +122,8 @@ impl AgentConfig {
     }
 
     fn validate_forwards(&self) -> Result<()> {
+        let names = self.forwards.iter().map(|forward| &forward.service);
+        super::ensure_unreserved("forwards.service", names)?;
         for (index, forward) in self.forwards.iter().enumerate() {
             ensure!(
                 self.carries_class(forward.class),

@@ -45,6 +45,7 @@ impl Config for ConnectorConfig {
             "services.name",
             self.services.iter().map(|service| &service.0.name),
         )?;
+        super::ensure_unreserved("services.name", self.list_services().map(|each| &each.name))?;
         resolve_paths(
             directory,
             [

@@ -129,6 +129,7 @@ fn get_default_drain_timeout() -> u32 {
 impl Config for GatewayConfig {
     fn resolve(&mut self, directory: &Path) -> Result<()> {
         let names = self.services.iter().map(GatewayServiceConfig::name);
+        super::ensure_unreserved("services.name", names.clone())?;
         ensure_unique("services.name", names)?;
         validate_limits(&self.limits)?;
         let store_directory = match &mut self.upload_store {

@@ -15,9 +15,10 @@ use trenza_proto::tls::PeerVerifier;
 use trenza_tunnel::host::Host;
 use trenza_tunnel::{Claim, HubTunnel};
 use trenza_wire::protocol::Refusal;
+use trenza_wire::status::TunnelStatus;
 
 use crate::config::ConnectorTunnel;
-use crate::routing::start_connector_host;
+use crate::routing::{describe_tunnel, start_connector_host};
 
 /// How often the certificates of absent vehicles are checked for their expiry.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
@@ -38,6 +39,10 @@ impl Tunnel {
             data_path: HubTunnel::start(config.options.clone(), queues)?,
             identities: Mutex::default(),
         }))
+    }
+
+    pub fn get_status(&self) -> TunnelStatus {
+        describe_tunnel(&self.host, self.data_path.get_stats(), true)
     }
 
     /// Takes the networks of a verified certificate. Each attachment brings one, so a renewal applies

@@ -13,7 +13,7 @@ use trenza_wire::control::ServiceState;
 use trenza_wire::status::{
     AgentStatus, ConnectionState, ConnectorStatus, CredentialStatus, GatewayStatus, LinkState,
     LinkStatus, RealtimeStatus, ResumableStatus, ServiceStatus, SpoolStatus, Status, Traffic,
-    TransportStatus, UdpStatus, UploadStatus, VehicleState, count_vehicles,
+    TransportStatus, TunnelStatus, UdpStatus, UploadStatus, VehicleState, count_vehicles,
 };
 
 type Labels = Vec<(&'static str, String)>;
@@ -120,6 +120,26 @@ const SPOOL: &[Definition<SpoolStatus>] = &[
 ];
 
 #[rustfmt::skip]
+const TUNNEL: &[Definition<TunnelStatus>] = &[
+    ("tunnel_up", Gauge, "1 if the IP tunnel has its routes, and an agent has a connector", |t| t.up.into()),
+    ("tunnel_warnings", Gauge, "Warnings in the tunnel's status", |t| t.warnings.len() as f64),
+    ("tunnel_peers", Gauge, "An agent's connectors, or a connector's vehicles", |t| t.peer_count as f64),
+    ("tunnel_flows", Gauge, "Flows that have a stream of their own", |t| t.flow_count as f64),
+    ("tunnel_streams", Gauge, "Open streams", |t| t.stream_count as f64),
+    ("tunnel_queued_bytes", Gauge, "Bytes that the other end has not confirmed", |t| t.queued_bytes as f64),
+    ("tunnel_sent_packets", Counter, "IP packets from the device into the tunnel", |t| t.sent.packet_count as f64),
+    ("tunnel_sent_bytes", Counter, "Their size", |t| t.sent.bytes as f64),
+    ("tunnel_received_packets", Counter, "IP packets from the tunnel to the device", |t| t.received.packet_count as f64),
+    ("tunnel_received_bytes", Counter, "Their size", |t| t.received.bytes as f64),
+    ("tunnel_marked_packets", Counter, "Packets that got ECN's congestion mark", |t| t.marked_count as f64),
+    ("tunnel_connector_changes", Counter, "Changes of the connector through which an agent sends", |t| t.connector_change_count as f64),
+    ("tunnel_route_restores", Counter, "Times that removed routes or rules were restored", |t| t.restore_count as f64),
+];
+
+#[rustfmt::skip]
+const TUNNEL_DROPS: &[Definition<u64>] = &[("tunnel_dropped_packets", Counter, "IP packets that the tunnel dropped", |n| *n as f64)];
+
+#[rustfmt::skip]
 const READY: &[Definition<Status>] = &[("ready", Gauge, "1 if /readyz succeeds", |s| s.is_ready().into())];
 const VEHICLES: &[Definition<usize>] = &[("vehicles", Gauge, "Vehicles", |n| *n as f64)];
 #[rustfmt::skip]
@@ -146,6 +166,12 @@ impl Collector for StatusCollector {
         let (status, mut writer) = (&self.0, MetricWriter(encoder));
         writer.write_unlabelled(READY, status)?;
         writer.write_unlabelled(CREDENTIALS, status.credentials())?;
+        if let Some(tunnel) = status.tunnel() {
+            writer.write_unlabelled(TUNNEL, tunnel)?;
+            let drops = (tunnel.dropped.iter())
+                .map(|(reason, count)| (build_label("reason", reason), count));
+            writer.write(TUNNEL_DROPS, drops)?;
+        }
         let (transport, uploads) = match status {
             Status::Agent(agent) => {
                 writer.write_agent(agent)?;

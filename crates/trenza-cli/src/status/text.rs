@@ -1,6 +1,7 @@
 //! The report that `trenza status` prints for people.
 
 mod fleet;
+mod tunnel;
 
 use std::collections::BTreeSet;
 
@@ -86,6 +87,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             &format!("FORWARD,LISTEN,CLASS,SESSION,STATE,SERVICE,{TRAFFIC_COLUMNS}"),
             forwards,
         ),
+        tunnel::format_tunnel(agent.tunnel.as_ref(), "connectors"),
         format_table("MONTH,LINK,SENT,RECEIVED", usage),
         format_realtime(&agent.realtime),
         uploads,
@@ -175,6 +177,7 @@ fn format_connector(connector: &ConnectorStatus) -> Vec<String> {
             "Connector listening on {listen}: {gateway_count} gateways, {vehicle_count} vehicles"
         ),
         format_services(&connector.services),
+        tunnel::format_tunnel(connector.tunnel.as_ref(), "vehicles"),
         format!(
             "Resumable streams: {} open, {} attachments, {} moves, {} hedges",
             resumable.stream_count,

@@ -28,6 +28,7 @@ mod spool;
 mod stored_formats;
 mod support;
 mod tcp_forwarding;
+mod tunnel;
 mod udp_forwarding;
 mod uploads;
 mod weak_links;

@@ -14,6 +14,15 @@ pub enum Family {
     Ipv6,
 }
 
+impl fmt::Display for Family {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Ipv4 => "IPv4",
+            Self::Ipv6 => "IPv6",
+        })
+    }
+}
+
 impl From<IpAddr> for Family {
     fn from(address: IpAddr) -> Self {
         match address {
@@ -101,7 +110,6 @@ pub struct Rule {
 /// A packet must satisfy each field that is set.
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub struct Selector {
-    /// `lo` selects the host's own packets.
     pub input_interface: Option<String>,
     /// The interface to which the socket is bound.
     pub output_interface: Option<String>,

@@ -258,8 +258,8 @@ fn list_exemptions(
         .into_iter()
         .filter(|ip| Family::from(*ip) == family)
     {
+        // With `iif lo`, the kernel would not read the ports of the replies that it checks.
         let create_selector = |port| Selector {
-            input_interface: Some("lo".into()),
             source: Some(ip),
             destination_port: Some(port),
             ..Selector::default()

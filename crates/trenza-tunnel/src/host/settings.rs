@@ -33,6 +33,9 @@ pub fn list_problems(options: &HostOptions, state: &State) -> Vec<String> {
         ) {
             problems.push(format!("{name} is 0, so forwarding is off, and other hosts in {network} cannot use the tunnel"));
         }
+        if options.policy.is_some() && !options.local_networks.is_empty() {
+            problems.extend(find_address_problem(options, state, family));
+        }
         if family == Family::Ipv6 && is_set(&format!("ipv6/conf/{device}/disable_ipv6")) {
             problems.push(format!(
                 "net.ipv6.conf.{device}.disable_ipv6 is 1, so the tunnel can have no IPv6 route"
@@ -40,6 +43,27 @@ pub fn list_problems(options: &HostOptions, state: &State) -> Vec<String> {
         }
     }
     problems
+}
+
+/// Describes a vehicle's networks of `family` if there are none, or if the host is in none of them.
+fn find_address_problem(options: &HostOptions, state: &State, family: Family) -> Option<String> {
+    let mut networks =
+        (options.local_networks.iter()).filter(|network| Family::from(*network) == family);
+    let Some(first) = networks.clone().next() else {
+        return Some(format!(
+            "the vehicle has no {family} network, so the tunnel's {family} routes carry nothing"
+        ));
+    };
+    let has_address = |network: &IpNet| {
+        is_own_address(options, state, network)
+            || state
+                .addresses
+                .iter()
+                .any(|address| network.contains(&address.ip))
+    };
+    (!networks.any(has_address)).then(|| {
+        format!("this host has no address in {first}; the tunnel carries only sources that are in the vehicle's networks, or are translated to them")
+    })
 }
 
 /// Whether `network` is a single address that this host has, or that its device gets.

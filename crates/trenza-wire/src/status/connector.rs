@@ -15,6 +15,8 @@ pub struct ConnectorStatus {
     /// Vehicles that have a stream.
     pub vehicle_count: usize,
     pub services: Vec<ServiceStatus>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tunnel: Option<super::TunnelStatus>,
     pub resumable: ResumableStatus,
     #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,

@@ -13,6 +13,7 @@ use crate::config::check_transport;
 use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::gateway_records::load_gateway_records;
 use crate::installation::register_process;
+use crate::network::saved_addresses::load_saved_addresses;
 use crate::network::{Monitor, Resolver, parse_gateways};
 use crate::secret::load_secret;
 use crate::worker::{Driver, Worker, create_inbox};
@@ -98,6 +99,7 @@ impl Endpoint {
         // Dropping the set ends its tasks.
         let mut tasks = JoinSet::new();
         if let Some(directory) = config.state_directory {
+            tasks.spawn(load_saved_addresses(resolver.clone(), directory.clone()));
             tasks.spawn(load_gateway_records(worker.clone(), directory)?);
         }
         tasks.spawn(monitor.run(worker));

@@ -5,6 +5,7 @@ mod link_lookup;
 mod lookup;
 mod nat64_discovery;
 mod resolver;
+pub(crate) mod saved_addresses;
 mod source_port;
 
 use std::io;

@@ -224,7 +224,7 @@ impl Resolver {
     }
 
     /// `previous` holds the addresses of the previous answer.
-    fn apply_answer(
+    pub(super) fn apply_answer(
         &self,
         entry: &GatewayEntry,
         answer: Vec<SocketAddr>,
@@ -247,7 +247,16 @@ impl Resolver {
         });
     }
 
-    fn has_verified_address(&self, answer: &[SocketAddr]) -> bool {
+    /// Each entry that has a host name, with its present addresses.
+    pub(super) fn list_host_names(&self) -> Vec<(GatewayEntry, Vec<SocketAddr>)> {
+        let state = self.worker.lock_state();
+        let entries = (state.gateways.iter().cloned()).zip(state.endpoint.list_gateway_addresses());
+        entries
+            .filter(|(entry, _)| entry.address.is_none())
+            .collect()
+    }
+
+    pub(super) fn has_verified_address(&self, answer: &[SocketAddr]) -> bool {
         let state = self.worker.lock_state();
         let mut addresses = answer.iter().copied().map(canonicalize_address);
         addresses.any(|address| state.endpoint.is_address_verified(address))

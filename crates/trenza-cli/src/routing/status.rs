@@ -1,0 +1,77 @@
+//! The status of a tunnel, whether or not it has started.
+
+use anyhow::Result;
+use tracing::error;
+use trenza_tunnel::host::Host;
+use trenza_tunnel::{Stats, Traffic};
+use trenza_wire::status::{PacketTotals, TunnelStatus};
+
+use crate::config::InterfaceName;
+
+/// Why a configured tunnel has not started.
+pub struct StartFailure {
+    interface: String,
+    error: String,
+}
+
+impl StartFailure {
+    /// Splits the result of a start. A failure ends the process only if that has nothing else to carry, since a feed in a forward
+    /// must not depend on the tunnel's privileges.
+    pub fn catch<T>(
+        interface: Option<&InterfaceName>,
+        has_other_work: bool,
+        start: Option<Result<T>>,
+    ) -> Result<(Option<T>, Option<Self>)> {
+        match (start.transpose(), interface) {
+            (Err(error), Some(InterfaceName(interface))) if has_other_work => {
+                let (interface, error) = (interface.clone(), format!("{error:#}"));
+                error!(error, "running without the tunnel");
+                Ok((None, Some(Self { interface, error })))
+            }
+            (result, _) => Ok((result?, None)),
+        }
+    }
+
+    pub fn describe(&self) -> TunnelStatus {
+        TunnelStatus {
+            interface: self.interface.clone(),
+            error: Some(self.error.clone()),
+            ..TunnelStatus::default()
+        }
+    }
+}
+
+/// `has_session` is always true on a connector.
+pub fn describe_tunnel(host: &Host, stats: Stats, has_session: bool) -> TunnelStatus {
+    let (options, status) = (host.get_options(), host.get_status());
+    let error = status
+        .error
+        .or_else(|| super::find_missing_network(&options));
+    let convert = |Traffic {
+                       packet_count,
+                       bytes,
+                   }| PacketTotals {
+        packet_count,
+        bytes,
+    };
+    let dropped = stats.dropped.list_reasons().into_iter();
+    TunnelStatus {
+        interface: options.interface,
+        up: has_session && error.is_none(),
+        error,
+        warnings: status.warnings,
+        connections: Vec::new(),
+        peer_count: stats.peer_count,
+        flow_count: stats.flow_count,
+        stream_count: stats.stream_count,
+        queued_bytes: stats.queued_bytes,
+        sent: convert(stats.sent),
+        received: convert(stats.received),
+        marked_count: stats.marked_count,
+        connector_change_count: stats.hub_change_count,
+        restore_count: status.restore_count,
+        dropped: dropped
+            .map(|(reason, count)| (reason.to_owned(), count))
+            .collect(),
+    }
+}

@@ -1,0 +1,11 @@
+//! The IP tunnel, with unmodified programs on hosts in network namespaces.
+
+mod call;
+mod faults;
+mod guide;
+mod isolation;
+mod network;
+mod operation;
+mod programs;
+mod routing;
+mod traffic;
