@@ -7,7 +7,7 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -61,13 +61,16 @@ pub struct Inquiry {
     /// Each verdict is given once, until a gateway hears the connector again.
     has_diverted: bool,
     has_failed: bool,
+    /// Whether the diversion has found no other connector, so that it is repeated once there is one.
+    lacks_alternative: bool,
 }
 
 #[derive(Default)]
 struct Gateway {
     /// The latest report, and when it arrived.
     report: Option<(ConnectorReport, Instant)>,
-    pending_query_time: Option<Instant>,
+    /// When the unanswered queries were sent, oldest first.
+    pending_query_times: VecDeque<Instant>,
     /// When the latest answered queries were sent, newest first.
     answered_query_times: [Option<Instant>; ROUND_TRIP_COUNT],
     /// Of the latest query since a gateway began to report a fault.
@@ -114,8 +117,8 @@ impl Gateway {
 
     fn is_outpaced_by(&self, other: &Self) -> bool {
         let [latest, .., earliest] = other.answered_query_times;
-        (self.pending_query_time)
-            .is_some_and(|time| earliest >= Some(time) && latest >= Some(time + self.rtt))
+        (self.pending_query_times.front())
+            .is_some_and(|&time| earliest >= Some(time) && latest >= Some(time + self.rtt))
     }
 }
 
@@ -128,13 +131,14 @@ impl Inquiry {
             diversion_start: None,
             has_diverted: false,
             has_failed: false,
+            lacks_alternative: false,
         }
     }
 
     /// Replaces the gateway of `route` with one whose first query is pending.
     pub fn add_gateway(&mut self, now: Instant, route: Route) {
         let gateway = Gateway {
-            pending_query_time: Some(now),
+            pending_query_times: [now].into(),
             ..Gateway::default()
         };
         self.gateways.insert(route, gateway);
@@ -161,7 +165,13 @@ impl Inquiry {
         if report.state == ConnectorState::Answering {
             (self.has_diverted, self.has_failed) = (false, false);
         }
-        if let Some(time) = gateway.pending_query_time.take_if(|_| report.is_answer) {
+        if report.has_alternative && std::mem::take(&mut self.lacks_alternative) {
+            self.has_diverted = false;
+        }
+        if let Some(time) = gateway
+            .pending_query_times
+            .pop_front_if(|_| report.is_answer)
+        {
             gateway.answered_query_times.rotate_right(1);
             gateway.answered_query_times[0] = Some(time);
             gateway.rtt = MAX_RTT.min(now - time);
@@ -189,6 +199,7 @@ impl Inquiry {
         let start = start?;
         if let Some(route) = self.find_diversion(self.diversion_start?) {
             self.has_diverted = true;
+            self.lacks_alternative = !self.gateways[&route].has_alternative();
             return Some(Action::Divert(route));
         }
         if self.confirms_failure(start) {
@@ -196,7 +207,7 @@ impl Inquiry {
             return Some(Action::Fail);
         }
         let (_, route) = self.find_next_query().filter(|(time, _)| *time <= now)?;
-        self.gateways.get_mut(&route)?.pending_query_time = Some(now);
+        (self.gateways.get_mut(&route)?.pending_query_times).push_back(now);
         Some(Action::Query(route))
     }
 
@@ -221,16 +232,16 @@ impl Inquiry {
 
     /// Returns since when the goal has applied, if there is one.
     fn update_goal(&mut self, now: Instant) -> Option<Instant> {
-        if self.has_failed || !self.gateways.values().any(Gateway::reports_fault) {
+        if !self.gateways.values().any(Gateway::reports_fault) {
             self.goal = None;
             (self.gateways.values_mut()).for_each(|gateway| gateway.rtt = Duration::ZERO);
             return None;
         }
         // Each report moves the check's time by its jitter, which must not end a running check.
         let margin = LEAD_TIME * self.has_goal(Goal::Fail).into();
-        let goal = if self.gateways.values().any(Gateway::reports_end)
-            || (self.get_check_time()).is_some_and(|time| time <= now + margin)
-        {
+        let may_fail = self.gateways.values().any(Gateway::reports_end)
+            || (self.get_check_time()).is_some_and(|time| time <= now + margin);
+        let goal = if may_fail && !self.has_failed {
             Some(Goal::Fail)
         } else {
             let can_divert = self.gateways.values().any(Gateway::has_alternative);
@@ -261,12 +272,14 @@ impl Inquiry {
 
     /// A diversion resets nothing, so it does not wait for the further gateway.
     fn find_diversion(&self, start: Instant) -> Option<Route> {
-        let mut gateways = self
+        let gateways = self
             .list_reachable()
             .filter(|(route, gateway)| *route != Route::Further || gateway.is_current(start));
         let is_confirmed = !self.has_diverted
             && (gateways.clone()).all(|(_, gateway)| Self::confirms_fault(gateway, start));
-        let (route, _) = gateways.find(|(_, each)| each.has_alternative() || each.reports_end())?;
+        let (route, _) = (gateways
+            .filter(|(_, each)| each.has_alternative() || each.reports_end()))
+        .min_by_key(|(_, each)| !each.has_alternative())?;
         is_confirmed.then_some(route)
     }
 
@@ -291,10 +304,14 @@ impl Inquiry {
         });
         let is_waiting = (self.list_reachable()).any(|(_, gateway)| {
             let is_late = matches!(gateway.get_timeout(), Some((_, false)));
-            gateway.pending_query_time.is_some() && (is_late || !gateway.is_current(start))
+            !gateway.pending_query_times.is_empty() && (is_late || !gateway.is_current(start))
         });
         let get_query_time = |gateway: &Gateway| match gateway.answered_query_times[0] {
-            _ if gateway.lacks_reports || gateway.pending_query_time.is_some() => None,
+            _ if gateway.lacks_reports => None,
+            // A new goal does not wait for the answer to one earlier query.
+            _ if let Some(&time) = gateway.pending_query_times.front() => {
+                (time < start && gateway.pending_query_times.len() == 1).then_some(start)
+            }
             Some(time) if time >= start => match gateway.get_timeout() {
                 _ if is_heard => None,
                 _ if is_waiting => Some(time + QUERY_INTERVAL),

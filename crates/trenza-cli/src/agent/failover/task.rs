@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
@@ -32,8 +32,8 @@ pub struct WatchTask {
 
 struct Gateway {
     connection: Connection,
-    /// Sends a query.
-    demand: Arc<Notify>,
+    /// Each permit sends a query.
+    demand: Arc<Semaphore>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -131,7 +131,7 @@ impl WatchTask {
         } = &*self.failover;
         match action {
             Action::Query(route) => {
-                (self.gateways.get(&route)).inspect(|gateway| gateway.demand.notify_one());
+                (self.gateways.get(&route)).inspect(|gateway| gateway.demand.add_permits(1));
             }
             Action::Divert(route) => {
                 if let Some(gateway) = self.gateways.get(&route) {
@@ -165,7 +165,7 @@ impl WatchTask {
         let querier = Querier {
             connection: connection.clone(),
             route,
-            demand: Arc::default(),
+            demand: Arc::new(Semaphore::new(0)),
             sender: self.sender.clone(),
         };
         let query = Message::QueryConnector {
@@ -201,7 +201,7 @@ impl WatchTask {
 struct Querier {
     connection: Connection,
     route: Route,
-    demand: Arc<Notify>,
+    demand: Arc<Semaphore>,
     sender: mpsc::Sender<Input>,
 }
 
@@ -222,7 +222,10 @@ impl Querier {
         control.send_message(query).await?;
         loop {
             tokio::select! {
-                () = self.demand.notified() => control.send_message(query).await?,
+                Ok(permit) = self.demand.acquire() => {
+                    permit.forget();
+                    control.send_message(query).await?;
+                }
                 result = control.receive_message() => match result? {
                     Message::Hello { capabilities } => ensure!(
                         capabilities.contains(&Capability::ConnectorReports),

@@ -104,26 +104,28 @@ impl Schedule {
                 let outage = self.outage.start..self.outage.end + self.recovery_delays_ms[index];
                 let is_due =
                     |(time, _): &mut (u32, Packet)| *time <= time_ms && !outage.contains(&time_ms);
-                let mut has_query = false;
+                let mut query_count = 0;
                 for (_, packet) in packets.extract_if(.., is_due) {
                     match packet {
-                        Packet::Query => has_query = true,
+                        Packet::Query => query_count += 1,
                         Packet::Report(report) => {
                             inquiry.record_report(now, ROUTES[index], report);
                             is_woken = true;
                         }
                     }
                 }
-                let report = self.create_report(time_ms, index, has_query);
+                let report = self.create_report(time_ms, index, query_count > 0);
                 let state = match report.state {
                     ConnectorState::Silent { failover_in_ms } => ConnectorState::Silent {
                         failover_in_ms: failover_in_ms.min(1),
                     },
                     state => state,
                 };
-                if has_query || states[index].is_some_and(|previous| previous != state) {
+                if query_count > 0 || states[index].is_some_and(|previous| previous != state) {
                     states[index] = Some(state);
-                    packets.push((arrival_ms, Packet::Report(report)));
+                    packets.extend(
+                        (0..query_count.max(1)).map(|_| (arrival_ms, Packet::Report(report))),
+                    );
                 }
             }
             while let Some(action) = is_woken.then(|| inquiry.poll_action(now)).flatten() {
@@ -282,4 +284,27 @@ fn a_gateway_that_gives_no_reports_prevents_a_verdict() {
         Some(Action::Divert(Route::Primary))
     );
     assert_eq!(inquiry.poll_action(now), Some(Action::Fail));
+}
+
+#[test]
+fn the_session_follows_the_first_gateway_that_finds_a_successor() {
+    let (now, mut inquiry) = (Instant::now(), Inquiry::new(false));
+    let mut report = ConnectorReport {
+        state: ConnectorState::Ended,
+        has_alternative: false,
+        is_answer: true,
+    };
+    for route in [Route::Primary, Route::Standby] {
+        inquiry.add_gateway(now, route);
+        inquiry.record_report(now, route, report);
+    }
+    let poll_actions =
+        |inquiry: &mut Inquiry| Vec::from_iter(std::iter::from_fn(|| inquiry.poll_action(now)));
+    assert_eq!(
+        poll_actions(&mut inquiry),
+        [Action::Divert(Route::Primary), Action::Fail]
+    );
+    report.has_alternative = true;
+    inquiry.record_report(now, Route::Standby, report);
+    assert_eq!(poll_actions(&mut inquiry), [Action::Divert(Route::Standby)]);
 }
