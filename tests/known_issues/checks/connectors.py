@@ -36,7 +36,7 @@ def check_connectors_behind_one_address(has_trigger: bool) -> None:
     targets = f"0 : 127.5.0.1, 1 : 127.5.0.{2 if has_trigger else 1}"
     run_shell(
         "nft 'add table ip balancer; add chain ip balancer output { type nat hook output priority 0; }; "
-        f"add rule ip balancer output ip daddr 127.5.0.9 dnat to numgen inc mod 2 map {{ {targets} }}'"
+        f"add rule ip balancer output ip daddr 127.5.0.9 ip protocol udp dnat to numgen inc mod 2 map {{ {targets} }}'"
     )
     [gateway] = testbed.gateways
     gateway.config["services"][0]["connectors"] = [f"127.5.0.9:{CONNECTOR_PORT}"]

@@ -4,16 +4,18 @@ mod drain;
 mod lease;
 mod refusals;
 
+use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use trenza::resumable::{Client, ClientConfig};
-use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId, ReadExactError};
+use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId};
 use trenza_wire::backoff::Backoff;
 use trenza_wire::protocol::{Refusal, find_error_code};
 use trenza_wire::status::{ConnectionState, ConnectionStatus};
@@ -31,6 +33,9 @@ pub const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
 const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a forward without a connection, since a gateway that has refused it may have recovered.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
+/// How many gateways that had no connector stay connected, and for how long, in case one gets it first.
+const PREVIOUS_GATEWAY_COUNT: usize = 2;
+const PREVIOUS_GATEWAY_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// The current connection of one forward, or of the uploads.
 pub struct Dialer {
@@ -49,8 +54,8 @@ pub struct Dialer {
     failed: Mutex<Option<u64>>,
     /// The ID of the latest connection whose gateway had no connector.
     unreachable: Mutex<Option<u64>>,
-    /// The ID of the latest connection on which a gateway has announced a connector.
-    announced: watch::Sender<Option<u64>>,
+    /// The latest of the previous gateways to announce a connector.
+    announced: watch::Sender<Option<GatewayId>>,
     drain: DrainState,
     last_error: Mutex<Option<ConnectionError>>,
 }
@@ -132,9 +137,9 @@ impl Dialer {
         (self.refused).send_modify(|latest| *latest = Some(id).max(*latest));
     }
 
-    /// Records that the gateway of the connection `id` has announced a connector.
-    pub fn report_announcement(&self, id: u64) {
-        (self.announced).send_modify(|latest| *latest = Some(id).max(*latest));
+    /// The present gateway has announced a connector, so an earlier one's announcement causes no move.
+    pub fn report_announcement(&self) {
+        self.announced.send_replace(None);
     }
 
     /// Moves to another gateway if `error`, from a stream on `lease`, is a refusal of the service.
@@ -234,20 +239,20 @@ impl Dialer {
         mut connection: Connection,
         refusals: &mut Refusals<GatewayId>,
     ) -> Lease {
-        let (purpose, mut previous) = (&self.purpose, None);
+        let (purpose, mut previous) = (&self.purpose, VecDeque::new());
         let lease = loop {
             info!(purpose, gateway = connection.gateway_name(), "connected");
             let lease = Lease::new(connection.clone());
             self.publish_lease(Some(&lease));
             tokio::select! {
                 () = lease.connection.draining() => break lease,
-                next = self.dial_replacement(&lease, previous, refusals) => connection = next,
+                next = self.dial_replacement(&lease, refusals) => connection = next,
             }
-            let id = Some(lease.connection.id());
-            previous = id.zip(lease.connection.gateway());
-            if *self.unreachable.lock().unwrap() == id {
-                let end_time = refusals.get_next_move_time();
-                tokio::spawn(Arc::clone(self).watch_previous_gateway(lease, end_time));
+            self.announced.send_replace(None);
+            if *self.unreachable.lock().unwrap() == Some(lease.connection.id()) {
+                let task = tokio::spawn(Arc::clone(self).watch_previous_gateway(lease));
+                previous.push_front(AbortOnDropHandle::new(task));
+                previous.truncate(PREVIOUS_GATEWAY_COUNT);
             }
         };
         self.publish_lease(None);
@@ -267,39 +272,21 @@ impl Dialer {
         (self.connection).send_replace(lease.map(|lease| lease.connection.clone()));
     }
 
-    /// Keeps the replaced `lease` until `end_time`, since its gateway may get a connector before the
-    /// present one.
-    async fn watch_previous_gateway(self: Arc<Self>, lease: Lease, end_time: Instant) {
+    /// Keeps the replaced `lease`, since its gateway may get a connector before the present one.
+    async fn watch_previous_gateway(self: Arc<Self>, lease: Lease) {
         let connection = &lease.connection;
-        let wait_for_announcement = async {
-            // A stream with bytes is a silence notice.
-            while let Ok(mut stream) = connection.accept_uni().await {
-                if let Err(ReadExactError::FinishedEarly(_)) = stream.read_exact(&mut [0]).await {
-                    return self.report_announcement(connection.id());
-                }
-            }
-        };
         tokio::select! {
-            () = wait_for_announcement => {}
+            Ok(()) = wait_for_announcement(connection) => drop(self.announced.send_replace(connection.gateway())),
             () = connection.draining() => {}
-            () = sleep_until(end_time) => {}
+            () = sleep(PREVIOUS_GATEWAY_TIMEOUT) => {}
         }
     }
 
-    /// Records the refusal of `gateway`, and waits until the next move is due. That is at once if only
-    /// the gateway of the `previous` connection has announced a connector.
-    async fn wait_for_move(
-        &self,
-        gateway: GatewayId,
-        previous: Option<(u64, GatewayId)>,
-        refusals: &mut Refusals<GatewayId>,
-    ) {
-        let wait_for_recovery = async {
-            let (id, gateway) = previous?;
-            let mut announced = self.announced.subscribe();
-            drop(announced.wait_for(|latest| *latest == Some(id)).await);
-            Some(gateway)
-        };
+    /// Records the refusal of `gateway`, and waits until the next move is due. That is at once if a
+    /// previous gateway has announced a connector.
+    async fn wait_for_move(&self, gateway: GatewayId, refusals: &mut Refusals<GatewayId>) {
+        let mut announced = self.announced.subscribe();
+        let wait_for_recovery = async { *announced.wait_for(Option::is_some).await.ok()? };
         tokio::select! {
             biased;
             () = sleep_until(refusals.record_refusal(Instant::now(), gateway)) => {}
@@ -315,7 +302,6 @@ impl Dialer {
     async fn dial_replacement(
         &self,
         lease: &Lease,
-        previous: Option<(u64, GatewayId)>,
         refusals: &mut Refusals<GatewayId>,
     ) -> Connection {
         let (id, gateway) = (lease.connection.id(), lease.connection.gateway());
@@ -337,7 +323,7 @@ impl Dialer {
             tokio::select! {
                 Some(()) = wait_for_return => refusals.clear_gateways(),
                 Some(gateway) = wait_for_refusal => {
-                    self.wait_for_move(gateway, previous, refusals).await;
+                    self.wait_for_move(gateway, refusals).await;
                     self.refused.send_replace(None);
                 }
             }
@@ -366,4 +352,13 @@ impl Dialer {
         let last_error = self.last_error.lock().unwrap();
         last_error.as_ref().map(ToString::to_string)
     }
+}
+
+/// Waits for the empty unidirectional stream by which a gateway announces a new or returned connector.
+pub async fn wait_for_announcement(connection: &Connection) -> Result<(), ConnectionError> {
+    while !matches!(
+        connection.accept_uni().await?.read_with(|_| ()).await,
+        Ok(None)
+    ) {}
+    Ok(())
 }

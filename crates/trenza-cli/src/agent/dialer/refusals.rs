@@ -53,7 +53,7 @@ impl<Gateway: PartialEq> Refusals<Gateway> {
     }
 
     /// Until then, a further refusal causes no move.
-    pub fn get_next_move_time(&self) -> Instant {
+    fn get_next_move_time(&self) -> Instant {
         self.last_move + self.move_interval
     }
 

@@ -16,7 +16,7 @@ use trenza_wire::status::SessionState;
 use super::Forward;
 use super::feed::FeedFlow;
 use super::tcp::relay_socket;
-use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer};
+use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer, wait_for_announcement};
 use crate::agent::failover::InstanceWatch;
 use crate::config::ForwardConfig;
 
@@ -54,16 +54,11 @@ impl Forward {
         let mut connections = self.dialer.watch_connection();
         loop {
             let connection = connections.borrow_and_update().clone();
-            let handle_next = async {
-                let mut stream = connection?.accept_uni().await.ok()?;
-                if let Ok(None) = stream.read_with(|_| ()).await {
-                    self.dialer.report_announcement(stream.connection().id());
+            tokio::select! {
+                Some(()) = async { wait_for_announcement(&connection?).await.ok() } => {
+                    self.dialer.report_announcement();
                     self.client.repeat_session_request();
                 }
-                Some(())
-            };
-            tokio::select! {
-                Some(()) = handle_next => {}
                 Ok(()) = connections.changed() => {}
                 else => return,
             }
