@@ -7,11 +7,15 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::time::{Duration, Instant};
 
 use tun_rs::DeviceBuilder;
 
 /// Holds the packets of a burst, or of a short pause of the reader.
 const QUEUE_LENGTH: u32 = 4096;
+
+/// A process that is ending, or a child of it that has yet to call `exec`, still has the lock for a moment.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The right to a device's name in this network namespace. It ends with the process, or at its `exec`.
 pub(crate) struct NameLock {
@@ -22,7 +26,17 @@ impl NameLock {
     /// Fails with [`io::ErrorKind::AddrInUse`] if another process has the lock.
     pub fn acquire(name: &str) -> io::Result<Self> {
         let address = SocketAddr::from_abstract_name(format!("trenza-tunnel/{name}"))?;
-        UnixDatagram::bind_addr(&address).map(|_socket| Self { _socket })
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        loop {
+            match UnixDatagram::bind_addr(&address) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::AddrInUse && Instant::now() < deadline =>
+                {
+                    std::thread::sleep(LOCK_TIMEOUT / 100);
+                }
+                result => return result.map(|_socket| Self { _socket }),
+            }
+        }
     }
 }
 

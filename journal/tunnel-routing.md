@@ -1,0 +1,39 @@
+# Routing a vehicle's traffic into the tunnel, and nowhere else
+
+## Problem
+
+The host must send a tunnelled prefix to the TUN device, but not the tunnel's own packets, even when a gateway or the name server lies in that prefix.
+Nothing may take the default route while the agent is stopped, and no global `sysctl` may change.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Routes in the main table, with a host route for each gateway | Not built. A vehicle has several links, each with its own next hop, and a gateway's name may resolve to a new address at any time |
+| A firewall mark on the outer sockets | Not built. Replies have no mark, so `rp_filter=1` drops them unless `src_valid_mark` and a connection mark are set: a global setting and a firewall rule |
+| A rule for the agent's user | Not built. An agent that runs as root would exempt every root program, and the reverse path check always uses root's ID |
+| A rule for each link's source address | Not built. While an IPv6 route refuses, the kernel picks a source and looks the route up again, so any program's packets could get the uplink's address and leave in the clear |
+| Rules for a link's interface, and for its address with a gateway's UDP port | Chosen. The reverse path check swaps a reply's ports and finds the same rule |
+
+The connector needs no rule, since gateways are not in `vehicle_networks`. Its routes are in the main table, where routing daemons see them.
+
+## Details that tests or the kernel decided
+
+- The first exemptions also had `iif lo`. `ip route get` gave the right answers, but under `rp_filter=1` every DNS reply was dropped (`IPReversePathFilter` counted 4 of 4).
+  With `from ADDRESS iif lo` alone, or `from ADDRESS dport 53` alone, the replies arrived. The kernel reads an incoming packet's ports only if some rule with ports lacks `iif lo`.
+  Only a test with real packets could show this.
+- Each tunnelled prefix also has an `unreachable` route with a worse metric, which outlives the process. A persistent device would drop packets silently instead, and a program's `connect` would wait for its timeout.
+- An attached network inside a tunnelled prefix gets a copy of its route in the tunnel's table. A `throw` route would stay after the vehicle had left that Wi-Fi with its agent stopped, and lead to the default route.
+  Only networks that hold one of the host's own addresses count, so a DHCP server's classless routes attract nothing.
+- Packets from the tunnel may not use the default route. While the LAN's interface was down, they would have left through a cellular link.
+- The rules and the refusing routes have the protocol `kernel`, which systemd-networkd does not remove (systemd pull request 19287). Other removals are repaired from netlink notifications.
+  Between a flush and its repair, a second `unreachable` route in the main table refuses, unless a gateway might need that prefix.
+- A multi-queue TUN device accepts a second process's queues without an error, and gives it half of the flows. An abstract socket with the device's name is therefore the lock.
+
+# Networks in certificates
+
+RFC 3779's address extension was the first choice. It was not tried, because that RFC requires each issuer to hold the addresses too, and existing authorities have no such extension.
+A URI as a subject alternative name is accepted by every earlier release, is shown by `openssl x509 -text`, and can be issued by any authority.
+
+"The later certificate" compares `notBefore`, which counts whole seconds. A revocation and a new assignment by a script fall in the same second, so the authority makes each
+certificate begin at least a second after every earlier one with its name or one of its addresses. Certificates are backdated by a day, which leaves room for that.
