@@ -128,7 +128,7 @@ impl<S: DatagramStream> Queue<S> {
         // The loss of an ACK slows no sender.
         let is_signalled = (tcp.is_none() || sequence.1 > 0)
             && self.held_bytes >= MIN_SIGNAL_BYTES
-            && self.codel.take_signal(now);
+            && self.codel.take_signal(now, path.rtt);
         let mut first_segment = 0;
         if is_signalled && packet.mark_congestion() {
             self.counters.marked_count.fetch_add(1, Relaxed);

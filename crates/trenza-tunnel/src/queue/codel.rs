@@ -63,7 +63,7 @@ impl Codel {
                 delay,
             },
             Self::BelowTarget | Self::Draining { .. } => Self::AboveTarget {
-                signal_time: now + target,
+                signal_time: write_time + 2 * target,
                 signal_count: 0,
                 delay,
             },
@@ -71,7 +71,7 @@ impl Codel {
     }
 
     /// Whether the packet that enters now is to be dropped or marked.
-    pub fn take_signal(&mut self, now: Instant) -> bool {
+    pub fn take_signal(&mut self, now: Instant, rtt: Duration) -> bool {
         match self {
             Self::AboveTarget {
                 signal_time,
@@ -79,8 +79,9 @@ impl Codel {
                 delay,
             } if now >= *signal_time => {
                 *signal_count = signal_count.saturating_add(1);
-                // The signal passes the queue, and then the packets that show its effect do.
-                let interval = 3 * *delay;
+                // Near the target, the signal and then its effect have time to pass the queue. Far above
+                // it, one reduction cannot suffice, so the sender gets one in each of its round trips.
+                let interval = *delay + 2 * compute_target(rtt);
                 *signal_time = now + interval.div_f64(f64::from(*signal_count).sqrt());
                 true
             }
