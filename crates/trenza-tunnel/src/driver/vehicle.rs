@@ -1,5 +1,6 @@
 //! Runs a [`Vehicle`] on the current runtime.
 
+use std::collections::HashMap;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
@@ -8,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
-use trenza::resumable::{Expiry, Session, StreamKind};
+use trenza::resumable::{Expiry, Session, StreamError, StreamKind};
 use trenza_proto::{Class, Instant};
 
 use super::device_queue::DeviceQueue;
@@ -45,6 +46,8 @@ struct Shared {
 struct Opener {
     shared: Weak<Shared>,
     sessions: Vec<HubSession>,
+    /// When a stream to each hub of `sessions` last failed for another reason than that hub's reset.
+    failure_times: HashMap<HubId, Instant>,
 }
 
 impl VehicleTunnel {
@@ -55,6 +58,7 @@ impl VehicleTunnel {
             let opener = Opener {
                 shared: Weak::clone(shared),
                 sessions: Vec::new(),
+                failure_times: HashMap::new(),
             };
             let vehicle = Mutex::new(Vehicle::new(options, opener));
             Shared { vehicle, queue }
@@ -88,9 +92,18 @@ impl VehicleTunnel {
             }
         }
         let (mut vehicle, now) = (self.shared.vehicle.lock(), read_clock());
-        vehicle.opener_mut().sessions = sessions;
+        let opener = vehicle.opener_mut();
+        opener.sessions = sessions;
+        opener.failure_times.retain(|hub, _| hubs.contains(hub));
         vehicle.set_hubs(now, &hubs);
         vehicle.handle_timeout(now, &mut &self.shared.queue);
+    }
+
+    /// Whether a stream has found `hub` gone or unreachable within the last `period`.
+    pub fn has_failed(&self, hub: HubId, period: Duration) -> bool {
+        let mut vehicle = self.shared.vehicle.lock();
+        let time = vehicle.opener_mut().failure_times.get(&hub);
+        time.is_some_and(|time| read_clock() - *time <= period)
     }
 
     /// See [`Vehicle::set_rtt`].
@@ -137,11 +150,17 @@ impl StreamOpener for Opener {
                     vehicle.handle_datagram(read_clock(), key, datagram, &mut &shared.queue);
                 }
             };
-            if let Err(error) = read_datagrams(&mut receiver, dropped, handle).await {
-                tracing::debug!(%error, "a stream of the tunnel has ended");
-            }
-            if let Some(shared) = shared.upgrade() {
-                shared.vehicle.lock().handle_stream_end(read_clock(), key);
+            let result = read_datagrams(&mut receiver, dropped, handle).await;
+            let Some(shared) = shared.upgrade() else {
+                return;
+            };
+            let (mut vehicle, now) = (shared.vehicle.lock(), read_clock());
+            vehicle.handle_stream_end(now, key);
+            if let Err(error) = result
+                && !matches!(error, StreamError::Reset(0) | StreamError::LocallyReset(_))
+            {
+                tracing::debug!(%error, "a stream of the tunnel has failed");
+                vehicle.opener_mut().failure_times.insert(key.hub, now);
             }
         });
         Some(sender)

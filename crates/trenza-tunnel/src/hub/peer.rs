@@ -64,8 +64,9 @@ impl<S: DatagramStream> PeerStreams<S> {
 
     pub fn record_datagram(&mut self, now: Instant, number: u64, info: StreamInfo) {
         if let Some(entry) = self.entries.get_mut(&number) {
+            self.paths.iter_mut().for_each(|path| path.rtt = info.rtt);
+            entry.queue.is_dedicated = info.is_dedicated;
             let path = &mut self.paths[entry.queue.class.index()];
-            (path.rtt, entry.queue.is_dedicated) = (info.rtt, info.is_dedicated);
             entry.queue.update(now, path);
         }
     }

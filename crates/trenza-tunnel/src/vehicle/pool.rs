@@ -42,7 +42,8 @@ pub(super) struct Context<O> {
     pub counters: Arc<Counters>,
     pub next_stream_number: u64,
     pub realtime_bytes: u64,
-    /// Since when `Realtime` packets have found no stream.
+    /// The time of the first `Realtime` packet since the active hub's last confirmation. It outlasts
+    /// a packet that is refused, or lost with its stream.
     pub realtime_wait_time: Option<Instant>,
 }
 
@@ -146,8 +147,10 @@ impl<O: StreamOpener> Pool<O> {
         };
         entry.announcement_time = Some(now);
         if entry.queue.class == Class::Realtime {
+            let progress_time = self.paths[Class::Realtime.index()].progress_time;
+            (context.realtime_wait_time).take_if(|time| *time < progress_time);
             context.realtime_bytes += packet.headers.payload_length as u64;
-            context.realtime_wait_time = None;
+            context.realtime_wait_time.get_or_insert(now);
         }
         let path = &mut self.paths[entry.queue.class.index()];
         entry.queue.send_packet(now, path, packet);

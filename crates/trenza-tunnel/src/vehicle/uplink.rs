@@ -36,7 +36,7 @@ const MAX_REPEAT_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct RealtimeStatus {
     /// The age of the oldest packet that no hub has confirmed, or zero without one. A packet that was
-    /// refused counts until a later one has entered a stream.
+    /// refused or lost counts until a hub confirms anything.
     pub age: Duration,
     /// The payload that has entered their streams.
     pub sent_bytes: u64,
@@ -222,8 +222,10 @@ impl<O: StreamOpener> Uplink<O> {
         let (timeout, progress_time) = (OVERDUE_MARGIN + self.rtt, active.get_progress_time());
         self.suspicion
             .take_if(|each| progress_time > each.start_time);
+        let wait_time = &mut self.context.realtime_wait_time;
+        wait_time.take_if(|time| *time < progress_time);
         let is_overdue = || {
-            let write_time = active.find_oldest_write_time(|_| true);
+            let write_time = active.find_oldest_write_time(|_| true).or(*wait_time);
             write_time.is_some_and(|time| now - time.max(progress_time) >= timeout)
         };
         let suspicion = match &mut self.suspicion {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use trenza_proto::Class;
+use trenza_tunnel::HubId;
 
 use crate::direct::Testbed;
 use crate::packets::*;
@@ -143,4 +144,26 @@ fn flows_beyond_the_limit_share_streams_of_their_class_in_both_directions() {
         );
     }
     assert_eq!(testbed.opened_count, 2 + 256 + 8);
+}
+
+#[test]
+fn a_feed_is_late_from_its_first_lost_packet_until_a_hub_confirms_anything() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(5000, FEED_PORT));
+    let get_age_s = |testbed: &Testbed| {
+        testbed
+            .vehicle
+            .get_realtime_status(testbed.now)
+            .age
+            .as_secs()
+    };
+    testbed.read_from_vehicle_device(&mut prepend_virtio_header(&ends.build_udp(b"sample")));
+    testbed.vehicle.set_hubs(testbed.now, &[]);
+    testbed.advance(Duration::from_secs(60));
+    assert_eq!(get_age_s(testbed), 60);
+    testbed.vehicle.set_hubs(testbed.now, &[HubId(1)]);
+    testbed.advance(Duration::from_secs(1));
+    assert_eq!(get_age_s(testbed), 61);
+    testbed.deliver();
+    testbed.advance(Duration::from_secs(1));
+    assert_eq!(get_age_s(testbed), 0);
 }

@@ -1,7 +1,7 @@
 //! Keeps a session of each class with each of the tunnel's connectors.
 //!
-//! Invariant: the data path has the latest session of each client. It loses one only if a working gateway
-//! has not renewed it, so the vehicle's own outage removes no connector.
+//! Invariant: the data path has the latest session of each client. It loses one only while that is not
+//! renewed and its streams fail, so neither an outage nor one gateway's loss of a connector removes any.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -18,8 +18,8 @@ use crate::agent::dialer::Dialer;
 use crate::config::{ClassName, Name};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// How long a session stays in use while a working gateway does not reach its connector.
-const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often a gateway that has refused a session is asked again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The `index` of a session request. `None` asks for the gateway's best connector, and sorts first.
 type Index = Option<u8>;
@@ -70,25 +70,24 @@ impl Sessions {
     }
 
     async fn follow_client(self: Arc<Self>, client: Client, index: Index, position: usize) {
-        let (class, dialer) = &self.dialers[position];
-        let (mut renewal_time, mut has_session, mut has_warned) = (Instant::now(), false, false);
+        let class = self.dialers[position].0;
+        let (mut hub, mut renewal_time, mut has_warned) = (None, Instant::now(), false);
         loop {
             let result = timeout(CHECK_INTERVAL, client.session()).await;
             if let Ok(Ok(session)) = result {
-                (renewal_time, has_session, has_warned) = (Instant::now(), true, false);
                 let label = session.label().to_vec().into();
-                self.publish_session((index, position), describe_session(session, *class));
+                let session = describe_session(session, class);
+                hub = session.as_ref().map(|session| session.hub);
+                (renewal_time, has_warned) = (Instant::now(), false);
+                self.publish_session((index, position), session);
                 if index.is_some() {
                     (1..self.dialers.len()).for_each(|other| self.start_client(index, other));
                 }
                 let _ = timeout(CHECK_INTERVAL, client.wait_for_other_label(Some(&label))).await;
                 continue;
             }
-            let connection = dialer.watch_connection().borrow().clone();
-            if connection.is_none_or(|connection| connection.is_stalled()) {
-                renewal_time = Instant::now();
-            } else if renewal_time.elapsed() >= RENEWAL_TIMEOUT && std::mem::take(&mut has_session)
-            {
+            let has_failed = |hub: &mut HubId| self.tunnel.has_failed(*hub, renewal_time.elapsed());
+            if hub.take_if(has_failed).is_some() {
                 self.publish_session((index, position), None);
             }
             if let Ok(Err(error)) = result {
@@ -96,7 +95,7 @@ impl Sessions {
                     warn!(%error, "the gateway has no [tunnel] with connectors");
                 }
                 // A reload can give the gateway a tunnel while the connection lasts.
-                tokio::time::sleep(RENEWAL_TIMEOUT).await;
+                tokio::time::sleep(RETRY_INTERVAL).await;
                 client.repeat_session_request();
             }
         }
@@ -115,11 +114,10 @@ impl Sessions {
 
 fn create_client(dialer: &Arc<Dialer>, class: ClassName, index: Index) -> Result<Client> {
     let (mut config, service) = (ClientConfig::new(class.into()), Name::tunnel());
-    let _ = index;
     let request = Request::Session {
         service,
         class,
-        index: None,
+        index,
     };
     config.session_prefix = encode_message(&request)?.into();
     // The connector's credentials can change while the connection to the gateway lasts.
