@@ -120,6 +120,8 @@ fn create_client(dialer: &Arc<Dialer>, class: ClassName, index: Index) -> Result
         index,
     };
     config.session_prefix = encode_message(&request)?.into();
+    // The gateways report a silent connector.
+    config.probes_idle_routes = false;
     // The connector's credentials can change while the connection to the gateway lasts.
     config.retried_codes = vec![Refusal::Unauthorized as u64];
     Ok(dialer.create_resumable_client(config))
