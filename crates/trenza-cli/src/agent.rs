@@ -20,7 +20,9 @@ use tracing::info;
 use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkStats};
 use trenza_upload::Spool;
 use trenza_wire::protocol::AGENT_STOP_REASON;
-use trenza_wire::status::{AgentLinkStatus, AgentStatus, LinkState, LinkStatus, Status};
+use trenza_wire::status::{
+    AgentLinkStatus, AgentStatus, ConnectedGateway, LinkState, LinkStatus, Status,
+};
 use trenza_wire::upload::Manifest;
 
 use self::dialer::Dialer;
@@ -215,9 +217,11 @@ fn build_link_config(link: &LinkConfig) -> trenza::LinkConfig {
 
 impl StatusSource for Agent {
     fn get_status(&self) -> Status {
+        let link_stats = self.endpoint.link_stats();
         Status::Agent(AgentStatus {
             metrics_listen: self.config.metrics_listen,
-            links: self.describe_links(&self.endpoint.link_stats()),
+            links: self.describe_links(&link_stats),
+            gateways: ConnectedGateway::list_from_links(&link_stats),
             usage: self.reporter.get_usage(),
             forwards: self.forwards.iter().map(|f| f.get_status()).collect(),
             tunnel: (self.tunnel.as_ref().map(Tunnel::get_status))

@@ -84,6 +84,7 @@ struct ConnectorContext {
 }
 
 struct Connector {
+    site: Option<String>,
     listen: SocketAddr,
     metrics_listen: Option<SocketAddr>,
     endpoint: Endpoint,
@@ -164,6 +165,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         tokio::spawn(tunnel.follow_verifier(endpoint.watch_verifier()));
     }
     let connector = Arc::new(Connector {
+        site: config.site.as_ref().map(ToString::to_string),
         listen: endpoint.local_address().unwrap_or(config.listen),
         metrics_listen: config.metrics_listen,
         endpoint: endpoint.clone(),
@@ -260,6 +262,7 @@ fn build_server_config(config: &ConnectorConfig, key_log: bool) -> Result<Server
 impl StatusSource for Connector {
     fn get_status(&self) -> Status {
         Status::Connector(ConnectorStatus {
+            site: self.site.clone(),
             listen: self.listen,
             metrics_listen: self.metrics_listen,
             gateway_count: self.context.gateways.len(),

@@ -315,6 +315,7 @@ impl StatusSource for Gateway {
         let nodes = self.node.cluster.list_nodes(self.listen);
         Status::Gateway(GatewayStatus {
             node_id: self.config.node_id,
+            site: self.config.site.as_ref().map(ToString::to_string),
             listen: self.listen,
             metrics_listen: self.config.metrics_listen,
             draining: self.is_draining.load(Relaxed),

@@ -115,6 +115,8 @@ pub struct LinkStats {
     pub route: FourTuple,
     /// The peer, once a handshake has authenticated it.
     pub identity: Option<Arc<PeerIdentity>>,
+    /// Client: the site that the server has named.
+    pub site: Option<crate::Site>,
     /// Whether packets sent on it are acknowledged.
     pub health: LinkHealth,
     /// Whether it is used only when the other links do not suffice.

@@ -81,7 +81,8 @@ async fn query_peer(
     let endpoint = Endpoint::client(config)?;
     let connection = endpoint.connect(Class::Standard).await?;
     let (mut send, mut receive) = connection.open_bi().await?;
-    let request = serde_json::json!({ "gateways": [], "adopted_store": adopted_store });
+    let request =
+        serde_json::json!({ "gateways": [], "selection": "none", "adopted_store": adopted_store });
     write_message(&mut send, &request).await?;
     let answer: Answer = read_message(&mut receive, MAX_ANSWER_LENGTH).await?;
     connection.close(0, "the query is complete");

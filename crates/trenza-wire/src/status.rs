@@ -69,6 +69,9 @@ impl Status {
 pub struct AgentStatus {
     pub metrics_listen: Option<SocketAddr>,
     pub links: Vec<AgentLinkStatus>,
+    /// The gateways that have a connection, with the standby last.
+    #[serde(default)]
+    pub gateways: Vec<ConnectedGateway>,
     pub usage: MonthlyUsage,
     pub forwards: Vec<ForwardStatus>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -82,6 +85,30 @@ pub struct AgentStatus {
     pub transport: TransportStatus,
 }
 
+/// A gateway as an agent sees it.
+#[derive(Debug, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+pub struct ConnectedGateway {
+    /// Whether it has only the standby connection.
+    pub standby: bool,
+    pub address: SocketAddr,
+    pub site: Option<String>,
+}
+
+impl ConnectedGateway {
+    /// Each address that has a link with paths, once.
+    pub fn list_from_links(links: &[LinkStats]) -> Vec<Self> {
+        let gateways = links
+            .iter()
+            .filter(|link| link.path_count > 0)
+            .map(|link| Self {
+                standby: link.standby,
+                address: link.route.remote,
+                site: link.site.as_ref().map(ToString::to_string),
+            });
+        Vec::from_iter(std::collections::BTreeSet::from_iter(gateways))
+    }
+}
+
 impl AgentStatus {
     pub fn list_connections(&self) -> impl Iterator<Item = &ConnectionStatus> {
         let forwards = self.forwards.iter().map(|forward| &forward.connection);
@@ -93,6 +120,8 @@ impl AgentStatus {
 #[derive(Debug, Deserialize, Serialize)]
 pub struct GatewayStatus {
     pub node_id: u16,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     pub listen: SocketAddr,
     pub metrics_listen: Option<SocketAddr>,
     pub draining: bool,

@@ -186,11 +186,7 @@ impl Fleet {
     /// Every vehicle of the cluster of `nodes`, worst first.
     pub fn list_vehicles(&self, nodes: &[NodeStatus]) -> Arc<[VehicleStatus]> {
         let now_ms = read_clock_ms();
-        let view = ClusterView {
-            node_id: self.node_id,
-            nodes,
-            is_isolated: self.is_isolated.load(Relaxed),
-        };
+        let view = ClusterView::new(self.node_id, nodes, self.is_isolated.load(Relaxed));
         let stored = self.table.lock().unwrap().list_vehicles();
         let mut vehicles: Vec<_> = (stored.iter())
             .map(|vehicle| table::compute_current_status(now_ms, vehicle, &view))

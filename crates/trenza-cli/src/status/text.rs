@@ -69,6 +69,13 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             ]
         })
     });
+    let gateways = agent.gateways.iter().map(|gateway| {
+        vec![
+            gateway.address.to_string(),
+            gateway.site.clone().unwrap_or("-".into()),
+            if gateway.standby { "standby" } else { "in use" }.into(),
+        ]
+    });
     let mut uploads = format_uploads(&agent.uploads);
     if let Some(connection) = &agent.upload_connection {
         uploads += &format!("; {}", format_connection(connection));
@@ -88,6 +95,7 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
             forwards,
         ),
         tunnel::format_tunnel(agent.tunnel.as_ref(), "connectors"),
+        format_table("GATEWAY,SITE,ROLE", gateways),
         format_table("MONTH,LINK,SENT,RECEIVED", usage),
         format_realtime(&agent.realtime),
         uploads,
@@ -172,9 +180,10 @@ fn format_connector(connector: &ConnectorStatus) -> Vec<String> {
         resumable,
         ..
     } = connector;
+    let site = String::from_iter(connector.site.iter().map(|site| format!(" in site {site}")));
     vec![
         format!(
-            "Connector listening on {listen}: {gateway_count} gateways, {vehicle_count} vehicles"
+            "Connector listening on {listen}{site}: {gateway_count} gateways, {vehicle_count} vehicles"
         ),
         format_services(&connector.services),
         tunnel::format_tunnel(connector.tunnel.as_ref(), "vehicles"),

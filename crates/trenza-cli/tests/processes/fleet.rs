@@ -12,6 +12,7 @@ mod page;
 mod page_faults;
 mod peers;
 mod random_faults;
+mod sites;
 
 use std::io::{Read, Write};
 use std::net::UdpSocket;

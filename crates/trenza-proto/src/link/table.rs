@@ -291,6 +291,7 @@ impl Links {
                 .peers
                 .get(link.peer)
                 .and_then(|peer| peer.identity.clone()),
+            site: self.peers.get(link.peer).and_then(|peer| peer.site.clone()),
             health: link.health.state(),
             backup: link.policy.backup,
             standby,

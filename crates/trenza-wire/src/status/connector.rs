@@ -9,6 +9,8 @@ use super::{ConnectionState, CredentialStatus, ServiceStatus, TransportStatus};
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct ConnectorStatus {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     pub listen: SocketAddr,
     pub metrics_listen: Option<SocketAddr>,
     pub gateway_count: usize,

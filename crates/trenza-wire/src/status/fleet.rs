@@ -127,6 +127,8 @@ impl VehicleState {
 pub struct NodeStatus {
     /// `None` until the node has answered.
     pub node_id: Option<u16>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
     pub address: String,
     pub answering: bool,
     /// The time since the node's latest answer.

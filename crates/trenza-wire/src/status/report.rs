@@ -11,8 +11,8 @@ use crate::values::Name;
 
 /// Longest report in bytes. It holds 16 links with the longest names and reasons.
 pub const MAX_REPORT_LENGTH: u32 = 24 << 10;
-/// The most gateway addresses in a report.
-const MAX_GATEWAY_COUNT: usize = 32;
+/// The most gateway addresses in a report, whose size must not grow with the cluster.
+const MAX_GATEWAY_COUNT: usize = 6;
 const MAX_WARNING_COUNT: usize = 8;
 /// Longest name or reason, in characters.
 const MAX_TEXT_LENGTH: usize = 160;
@@ -53,7 +53,7 @@ pub struct VehicleReport {
     pub usage: MonthlyUsage,
     pub certificate_expires_in_s: i64,
     pub certificate_expires_soon: bool,
-    /// The addresses of the agent's `gateways`.
+    /// The first addresses of the agent's `gateways`.
     pub gateways: Vec<SocketAddr>,
     /// The longest time until the next report.
     pub interval_s: u16,

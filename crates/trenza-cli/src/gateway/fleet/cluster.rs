@@ -3,6 +3,10 @@
 //!
 //! Invariant: a node dials only the addresses in `peers` or in its own state directory, never one
 //! that a vehicle or another node names.
+//!
+//! A node's work grows with the fleet, and not with the number of nodes. A poll returns only the statuses
+//! that the polled node has written. Those of nodes that do not answer are relayed once on each
+//! connection, by one peer at a time and at a limited rate.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -19,7 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, info, warn};
 use trenza::{
     CLOSE_CODE_UNAUTHORIZED, Class, ClientConfig, Connection, CredentialSource, Endpoint,
-    LinkConfig, LinkSource, PeerIdentity, PeerRoles, PeerVerifier,
+    LinkConfig, LinkSource, PeerIdentity, PeerRoles, PeerVerifier, Site,
 };
 use trenza_linux::state_file::StateFile;
 use trenza_upload::{StoreClaim, StoreClaims, StoreId};
@@ -41,13 +45,29 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_UPDATE_LENGTH: u32 = 256 << 20;
 /// Holds the largest store ID.
 const MAX_REQUEST_LENGTH: u32 = 1 << 20;
+/// What each relayed status adds to the time until the next relay. It limits them to about 300 kB/s.
+const RELAY_DELAY_PER_VEHICLE: Duration = Duration::from_millis(5);
 /// The server name in the handshake. [`PeerRoles::Cluster`] compares certificates instead.
 const SERVER_NAME: &str = "gateway";
+
+/// The statuses that a poll asks for.
+#[derive(Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Selection {
+    /// A query about the store needs none.
+    None,
+    /// Those that the polled node has written since the previous poll.
+    Own,
+    /// Also those that it has from any other node than these, which answer the sender themselves.
+    RelayedExcept(BTreeSet<u16>),
+}
 
 #[derive(Default, Deserialize, Serialize)]
 struct PollRequest {
     /// Its presence marks the message as a poll. It is sent empty, and its content is ignored.
     gateways: Vec<SocketAddr>,
+    /// Without it, the first answer has the whole table, and later ones are as for [`Selection::Own`].
+    selection: Option<Selection>,
     /// Only `trenza store` sends it.
     #[serde(skip_serializing)]
     adopted_store: Option<StoreId>,
@@ -56,6 +76,7 @@ struct PollRequest {
 #[derive(Deserialize, Serialize)]
 struct Update<Vehicle> {
     node_id: u16,
+    site: Option<String>,
     instance: u64,
     /// The sender's clock.
     time_ms: i64,
@@ -68,6 +89,7 @@ struct Update<Vehicle> {
 struct PeerState {
     /// The node's ID and the time of its latest answer.
     answer: Option<(u16, Instant)>,
+    site: Option<String>,
     is_own_address: bool,
     error: Option<String>,
 }
@@ -79,6 +101,7 @@ struct Peer {
 
 pub struct Cluster {
     fleet: Arc<Fleet>,
+    site: Option<String>,
     store_claims: Arc<StoreClaims>,
     /// A random value by which a node recognizes an address as its own.
     instance: u64,
@@ -90,6 +113,8 @@ pub struct Cluster {
     recorded_addresses: BTreeSet<String>,
     addresses: Mutex<BTreeSet<String>>,
     peers: Mutex<BTreeMap<String, Peer>>,
+    /// When a peer may next be asked to relay statuses.
+    relay_time: Mutex<Instant>,
 }
 
 impl Cluster {
@@ -103,6 +128,7 @@ impl Cluster {
         let (_, recorded_addresses) = StateFile::open(config.state_directory.join("nodes.json"));
         let cluster = Arc::new(Self {
             fleet: Arc::clone(fleet),
+            site: config.site.as_ref().map(ToString::to_string),
             store_claims: Arc::clone(store_claims),
             instance: rand::random(),
             credentials,
@@ -110,6 +136,7 @@ impl Cluster {
             runtime,
             addresses: Mutex::default(),
             peers: Mutex::default(),
+            relay_time: Mutex::new(Instant::now()),
             recorded_addresses,
         });
         cluster.set_peers(config);
@@ -152,6 +179,7 @@ impl Cluster {
     pub fn list_nodes(&self, listen: SocketAddr) -> Vec<NodeStatus> {
         let mut nodes = vec![NodeStatus {
             node_id: Some(self.fleet.node_id),
+            site: self.site.clone(),
             address: listen.to_string(),
             answering: true,
             data_age_s: Some(0),
@@ -162,6 +190,7 @@ impl Cluster {
             let data_age = state.answer.map(|(_, time)| time.elapsed());
             nodes.extend((!state.is_own_address).then(|| NodeStatus {
                 node_id: state.answer.map(|(node_id, _)| node_id),
+                site: state.site.clone(),
                 address: address.clone(),
                 answering: data_age.is_some_and(|age| age < MAX_DATA_AGE),
                 data_age_s: data_age.map(|age| age.as_secs()),
@@ -197,28 +226,39 @@ impl Cluster {
         // The handshake also admits a vehicle's key usage.
         verifier.verify_cluster_node(&identity.certificates, verifier.current_time()?)?;
         let (mut send, mut receive) = timeout(MESSAGE_TIMEOUT, connection.accept_bi()).await??;
-        let (node_id, mut version) = (self.fleet.node_id, None);
+        let (node_id, mut version) = (self.fleet.node_id, 0);
+        let mut is_first = true;
         while let Ok(request) = timeout(
             MESSAGE_TIMEOUT,
             read_message(&mut receive, MAX_REQUEST_LENGTH),
         )
         .await
         {
-            if let PollRequest {
-                adopted_store: Some(store),
-                ..
-            } = request?
-            {
+            let request: PollRequest = request?;
+            if let Some(store) = request.adopted_store {
                 self.store_claims.record_adoption(store);
             }
-            let vehicles = self
-                .fleet
-                .table
-                .lock()
-                .unwrap()
-                .list_changes(node_id, &mut version);
+            let selection = request
+                .selection
+                .unwrap_or(match std::mem::take(&mut is_first) {
+                    true => Selection::RelayedExcept([node_id].into()),
+                    false => Selection::Own,
+                });
+            let vehicles = {
+                let table = self.fleet.table.lock().unwrap();
+                match selection {
+                    Selection::None => Vec::new(),
+                    Selection::Own => table.list_changes(node_id, &mut version),
+                    Selection::RelayedExcept(node_ids) => [
+                        table.list_changes(node_id, &mut version),
+                        table.list_relayed(&node_ids),
+                    ]
+                    .concat(),
+                }
+            };
             let update = Update {
                 node_id,
+                site: self.site.clone(),
                 instance: self.instance,
                 time_ms: read_clock_ms(),
                 vehicles,
@@ -293,6 +333,21 @@ impl Cluster {
         Ok(endpoint.connect(Class::Standard).await?)
     }
 
+    /// Returns the selection of a relay, unless another peer's is running or too recent.
+    fn claim_relay(&self) -> Option<Selection> {
+        let mut relay_time = self.relay_time.lock().unwrap();
+        if Instant::now() < *relay_time {
+            return None;
+        }
+        *relay_time = Instant::now() + MESSAGE_TIMEOUT;
+        let peers = self.peers.lock().unwrap();
+        let answers = (peers.values()).filter_map(|peer| peer.state.lock().unwrap().answer);
+        let recent = answers.filter(|(_, time)| time.elapsed() < MAX_DATA_AGE);
+        Some(Selection::RelayedExcept(
+            recent.map(|(node_id, _)| node_id).collect(),
+        ))
+    }
+
     /// Polls until an error occurs, or the node turns out to be this one.
     async fn poll_peer(
         &self,
@@ -303,8 +358,19 @@ impl Cluster {
     ) -> Result<()> {
         let (mut send, mut receive) = connection.open_bi().await?;
         let mut clock_offset = ClockOffset::default();
+        // The first poll asks for no relay, because the other nodes have not answered yet.
+        let mut needs_relay = None;
         loop {
-            write_message(&mut send, &PollRequest::default()).await?;
+            let selection = (needs_relay == Some(true))
+                .then(|| self.claim_relay())
+                .flatten();
+            let is_relay = selection.is_some();
+            needs_relay = Some(needs_relay.unwrap_or(true) && !is_relay);
+            let request = PollRequest {
+                selection: selection.or(Some(Selection::Own)),
+                ..PollRequest::default()
+            };
+            write_message(&mut send, &request).await?;
             let update = timeout(
                 MESSAGE_TIMEOUT,
                 read_message(&mut receive, MAX_UPDATE_LENGTH),
@@ -318,11 +384,16 @@ impl Cluster {
                 node_id != self.fleet.node_id,
                 "it has this node's node_id {node_id}"
             );
+            if is_relay {
+                let delay = RELAY_DELAY_PER_VEHICLE * update.vehicles.len() as u32;
+                *self.relay_time.lock().unwrap() = Instant::now() + delay;
+            }
             self.store_claims.record_answer(address, update.stores);
             let offset_ms = clock_offset.record_message(read_clock_ms(), update.time_ms);
             (self.fleet.table.lock().unwrap()).merge_vehicles(update.vehicles, offset_ms);
             let answered = PeerState {
                 answer: Some((node_id, Instant::now())),
+                site: update.site.filter(|site| site.parse::<Site>().is_ok()),
                 ..PeerState::default()
             };
             let previous = std::mem::replace(&mut *state.lock().unwrap(), answered);

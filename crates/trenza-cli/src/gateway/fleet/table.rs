@@ -1,6 +1,6 @@
 //! The newest status of each vehicle, whichever node wrote it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use trenza_wire::control::ServiceState;
@@ -22,6 +22,8 @@ const RETENTION_MS: i64 = 40 * 24 * 3600 * 1000;
 pub struct Table {
     /// Each status with the `version` that stored it.
     rows: HashMap<String, (u64, Arc<VehicleStatus>)>,
+    /// The same statuses by node and version, so that a poll costs only what it returns.
+    changes: BTreeMap<(u16, u64), Arc<VehicleStatus>>,
     version: u64,
     needs_save: bool,
 }
@@ -80,7 +82,14 @@ impl Table {
                 || old.report.is_some() != status.report.is_some()
         });
         self.version += 1;
-        (self.rows).insert(status.name.clone(), (self.version, Arc::new(status)));
+        let status = Arc::new(status);
+        (self.changes).insert((status.node_id, self.version), Arc::clone(&status));
+        if let Some((version, old)) = self
+            .rows
+            .insert(status.name.clone(), (self.version, status))
+        {
+            self.changes.remove(&(old.node_id, version));
+        }
         true
     }
 
@@ -111,15 +120,19 @@ impl Table {
         Vec::from_iter(self.rows.values().map(|(_, status)| Arc::clone(status)))
     }
 
-    /// What `node_id` has written since `version`, which this advances. Without a version, it is the
-    /// whole table, so that a new node also learns the vehicles of nodes that are down.
-    pub fn list_changes(&self, node_id: u16, version: &mut Option<u64>) -> Vec<Arc<VehicleStatus>> {
-        let Some(known) = version.replace(self.version) else {
-            return self.list_vehicles();
-        };
-        (self.rows.values())
-            .filter(|(version, status)| *version > known && status.node_id == node_id)
-            .map(|(_, status)| Arc::clone(status))
+    /// What `node_id` has written since `version`, which this advances.
+    pub fn list_changes(&self, node_id: u16, version: &mut u64) -> Vec<Arc<VehicleStatus>> {
+        let first = std::mem::replace(version, self.version) + 1;
+        let changes = self.changes.range((node_id, first)..=(node_id, u64::MAX));
+        changes.map(|(_, status)| Arc::clone(status)).collect()
+    }
+
+    /// What the nodes other than `excluded_ids` have written.
+    pub fn list_relayed(&self, excluded_ids: &BTreeSet<u16>) -> Vec<Arc<VehicleStatus>> {
+        let statuses = self.changes.values();
+        statuses
+            .filter(|status| !excluded_ids.contains(&status.node_id))
+            .cloned()
             .collect()
     }
 
@@ -128,7 +141,9 @@ impl Table {
     }
 
     pub fn remove_expired(&mut self, now_ms: i64) {
-        (self.rows).retain(|_, (_, status)| now_ms - status.packet_time_ms < RETENTION_MS);
+        let is_retained = |status: &VehicleStatus| now_ms - status.packet_time_ms < RETENTION_MS;
+        self.rows.retain(|_, (_, status)| is_retained(status));
+        self.changes.retain(|_, status| is_retained(status));
     }
 }
 
@@ -178,11 +193,25 @@ fn inherit_report(new: VehicleStatus, old: &VehicleStatus) -> VehicleStatus {
 }
 
 /// What one node knows of its cluster.
-pub struct ClusterView<'a> {
-    pub node_id: u16,
-    pub nodes: &'a [NodeStatus],
+pub struct ClusterView {
+    node_id: u16,
+    answering_ids: BTreeSet<u16>,
+    /// Whether every node answers.
+    is_complete: bool,
     /// Whether this node has no peers.
-    pub is_isolated: bool,
+    is_isolated: bool,
+}
+
+impl ClusterView {
+    pub fn new(node_id: u16, nodes: &[NodeStatus], is_isolated: bool) -> Self {
+        let answering = nodes.iter().filter(|node| node.answering);
+        Self {
+            node_id,
+            answering_ids: answering.filter_map(|node| node.node_id).collect(),
+            is_complete: nodes.iter().all(|node| node.answering),
+            is_isolated,
+        }
+    }
 }
 
 /// What `stored` means at `now_ms`.
@@ -192,10 +221,10 @@ pub fn compute_current_status(
     view: &ClusterView,
 ) -> VehicleStatus {
     let mut status = stored.clone();
-    let answering = view.nodes.iter().filter(|node| node.answering);
-    let answering_ids = answering.filter_map(|node| node.node_id);
-    let has_node = answering_ids.clone().any(|id| id == status.node_id);
-    let counting_id = has_node.then_some(status.node_id).or(answering_ids.min());
+    let has_node = view.answering_ids.contains(&status.node_id);
+    let counting_id = has_node
+        .then_some(status.node_id)
+        .or(view.answering_ids.first().copied());
     status.is_counted = counting_id == Some(view.node_id);
 
     let is_final = matches!(status.state, VehicleState::Stalled | VehicleState::Offline);
@@ -205,7 +234,7 @@ pub fn compute_current_status(
         let (state, reason) = if view.is_isolated && has_other_gateway {
             status.is_counted = false;
             (VehicleState::Unknown, DEPARTURE_REASON)
-        } else if is_stale && view.nodes.iter().all(|node| node.answering) {
+        } else if is_stale && view.is_complete {
             (VehicleState::Stalled, SILENCE_REASON)
         } else {
             (
@@ -268,12 +297,28 @@ mod tests {
         }
     }
 
-    fn create_view(nodes: &[NodeStatus]) -> ClusterView<'_> {
-        ClusterView {
-            node_id: 1,
-            nodes,
-            is_isolated: false,
+    #[test]
+    fn each_status_is_either_a_change_of_its_node_or_relayed() {
+        let (mut table, mut version) = (Table::default(), 0);
+        let list_names = |statuses: Vec<Arc<VehicleStatus>>| {
+            String::from_iter(statuses.iter().map(|status| status.name.as_str()))
+        };
+        for (name, node_id, time_s, changes, relayed) in [
+            ("a", 1, 1, "a", ""),
+            ("b", 3, 2, "", "b"),
+            ("a", 2, 3, "", "b"),
+            ("b", 1, 4, "b", ""),
+        ] {
+            table.merge_status(VehicleStatus {
+                name: name.into(),
+                ..create_status(node_id, Healthy, Some(time_s), time_s)
+            });
+            assert_eq!(list_names(table.list_changes(1, &mut version)), changes);
+            assert_eq!(list_names(table.list_relayed(&[1, 2].into())), relayed);
         }
+        assert_eq!(list_names(table.list_changes(1, &mut 0)), "b");
+        table.remove_expired(RETENTION_MS + 3500);
+        assert_eq!(list_names(table.list_relayed(&[].into())), "b");
     }
 
     #[test]
@@ -285,10 +330,7 @@ mod tests {
             (4, Stalled, Stalled, 1),
         ] {
             for node_id in [1, 2] {
-                let view = ClusterView {
-                    node_id,
-                    ..create_view(&nodes)
-                };
+                let view = ClusterView::new(node_id, &nodes, false);
                 let status = create_status(owner_id, stored, None, 100);
                 let status = compute_current_status(104_000, &status, &view);
                 assert_eq!(
@@ -392,7 +434,7 @@ mod tests {
             table.remove_expired(now_ms);
             let status = &table.list_vehicles()[0];
             let nodes = [(1, true), (2, is_complete)].map(create_node);
-            let view = &create_view(&nodes);
+            let view = &ClusterView::new(1, &nodes, false);
             assert_eq!(compute_current_status(105_000, status, view).state, stored);
             assert_eq!(compute_current_status(now_ms, status, view).state, expected);
         }

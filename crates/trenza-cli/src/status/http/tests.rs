@@ -16,6 +16,7 @@ impl StatusSource for FixedFleet {
         Status::Gateway(GatewayStatus {
             realtime: Default::default(),
             node_id: 7,
+            site: None,
             nodes: Vec::new(),
             time_ms: 0,
             listen: ([127, 0, 0, 1], 4433).into(),

@@ -132,7 +132,7 @@ export function renderVehicle(vehicle, nowMs, isOpen) {
 }
 
 export function renderNode(node, fleet) {
-  const name = `Node ${node.node_id ?? `at ${node.address}`}`;
+  const name = `Node ${node.node_id ?? `at ${node.address}`}${node.site ? ` (${node.site})` : ""}`;
   const age = node.data_age_s === null ? "no data" : `data ${formatDuration(node.data_age_s)} old`;
   if (node.data_age_s === null && !node.error) return createElement("span", "badge", `${name}: not polled yet`);
   if (!node.answering) return createElement("span", "badge failed", `✗ ${name} does not answer: ${age}`);

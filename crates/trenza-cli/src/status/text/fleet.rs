@@ -11,6 +11,7 @@ pub fn format_nodes(nodes: &[NodeStatus]) -> String {
     let rows = nodes.iter().map(|node| {
         vec![
             node.node_id.map_or("?".into(), |id| id.to_string()),
+            node.site.clone().unwrap_or("-".into()),
             node.address.clone(),
             node.data_age_s
                 .map_or("-".into(), |age_s| format!("{age_s} s")),
@@ -22,7 +23,7 @@ pub fn format_nodes(nodes: &[NodeStatus]) -> String {
             },
         ]
     });
-    format_table("NODE,ADDRESS,DATA AGE,STATE", rows)
+    format_table("NODE,SITE,ADDRESS,DATA AGE,STATE", rows)
 }
 
 pub fn format_vehicles(vehicles: &[VehicleStatus]) -> String {
