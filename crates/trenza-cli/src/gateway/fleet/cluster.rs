@@ -390,7 +390,11 @@ impl Cluster {
             }
             self.store_claims.record_answer(address, update.stores);
             let offset_ms = clock_offset.record_message(read_clock_ms(), update.time_ms);
-            (self.fleet.table.lock().unwrap()).merge_vehicles(update.vehicles, offset_ms);
+            (self.fleet.table.lock().unwrap()).merge_answer(
+                self.fleet.node_id,
+                update.vehicles,
+                offset_ms,
+            );
             let answered = PeerState {
                 answer: Some((node_id, Instant::now())),
                 site: update.site.filter(|site| site.parse::<Site>().is_ok()),

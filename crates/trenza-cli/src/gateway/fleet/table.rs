@@ -15,6 +15,8 @@ pub const DEPARTURE_REASON: &str = "it has left its node, and no other node has 
 pub const REPORT_RETENTION_MS: i64 = 120_000;
 /// A status of this age has missed its refresh, so its node no longer has the vehicle or is absent.
 const STALE_AGE_MS: i64 = REFRESH_INTERVAL_MS + 4000;
+/// The transit to a peer and back makes a status seem newer, by less than this.
+const MAX_TRANSIT_MS: i64 = 1000;
 /// How long a vehicle that never returns stays listed. It covers a billing month.
 const RETENTION_MS: i64 = 40 * 24 * 3600 * 1000;
 
@@ -38,6 +40,19 @@ impl Table {
             now_ms.saturating_sub(latest_ms.unwrap_or(0)).min(0),
         );
         table
+    }
+
+    /// Like `merge_vehicles`, for a peer's answer to the node `own_id`. A copy of a status that this node has
+    /// written is no change: it would go to every peer again, once for each peer that returns it.
+    pub fn merge_answer(&mut self, own_id: u16, mut vehicles: Vec<VehicleStatus>, offset_ms: i64) {
+        vehicles.retain(|copy| {
+            let is_original = |(_, own): &(u64, Arc<VehicleStatus>)| {
+                let time_ms = copy.update_time_ms.saturating_add(offset_ms);
+                own.node_id == own_id && time_ms.saturating_sub(own.update_time_ms) < MAX_TRANSIT_MS
+            };
+            copy.node_id != own_id || !self.rows.get(&copy.name).is_some_and(is_original)
+        });
+        self.merge_vehicles(vehicles, offset_ms);
     }
 
     /// Merges `vehicles`, whose times are `offset_ms` behind this node's clock.
@@ -294,6 +309,16 @@ mod tests {
             node_id: Some(node_id),
             answering,
             ..NodeStatus::default()
+        }
+    }
+
+    #[test]
+    fn a_peer_returns_only_the_own_statuses_that_a_crash_has_lost() {
+        let status = create_status(1, Stalled, None, 100);
+        let (mut table, mut version) = (Table::default(), 0);
+        for (offset_ms, expected_count) in [(0, 1), (40, 0), (30_000, 1)] {
+            table.merge_answer(1, vec![status.clone()], offset_ms);
+            assert_eq!(table.list_changes(1, &mut version).len(), expected_count);
         }
     }
 
