@@ -125,7 +125,8 @@ fn start_dual_stack_gateways(testbed: &mut Testbed) -> Vec<u16> {
     };
     let ports = Vec::from_iter(testbed.gateways.iter_mut().enumerate().map(start));
     let peers = Vec::from_iter(ports.iter().map(|port| format!("[::1]:{port}")));
-    for gateway in &mut testbed.gateways {
+    // One node of each site polls, since 4,032 connections would load the machine of the other tests.
+    for gateway in &mut testbed.gateways[..2] {
         gateway
             .merge_config(toml! { peers = (peers.clone()) })
             .unwrap();
@@ -171,7 +172,7 @@ fn feed_and_fleet_view_survive_the_loss_of_half_of_64_dual_stack_gateways() {
         count_answering(&testbed.gateways[observer_index]) == 64
     });
     // Two gateways are in use, four get a notification, and a few may be in the wrong site.
-    let handshake_count = get_status(&testbed.agents[0])["transport"]["handshakes"]
+    let handshake_count = get_status(&testbed.agents[0])["transport"]["handshake_count"]
         .as_u64()
         .unwrap();
     assert!(handshake_count < 32, "{handshake_count} handshakes");
