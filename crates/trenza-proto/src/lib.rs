@@ -59,7 +59,7 @@ pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
 pub use endpoint::{
     ClientConfig, Endpoint, GatewayRecord, InterfaceConfig, InterfaceTraffic, NodeUsage,
-    ServerConfig, ServerLimits, WorkerMessage,
+    ServerConfig, ServerLimits, SharedAddress, WorkerMessage,
 };
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};

@@ -67,7 +67,8 @@ pub use trenza_proto::{
     Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
     ErrorCode, FourTuple, GatewayId, InterfaceId, InterfaceTraffic, InvalidSite, LinkHealth,
     LinkStats, PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
-    SendDatagramError, ServerLimits, Site, StreamId, TransportConfig, TransportError, WriteError,
+    SendDatagramError, ServerLimits, SharedAddress, Site, StreamId, TransportConfig,
+    TransportError, WriteError,
 };
 pub use worker::Connection;
 pub use worker::{Suspension, SuspensionError};

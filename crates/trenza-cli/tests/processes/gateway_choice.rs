@@ -239,3 +239,24 @@ fn refused_service_moves_only_its_forward() {
         200
     );
 }
+
+#[test]
+fn balancer_that_ignores_connection_ids_is_reported_as_unsupported() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    let balancer = UplinkFilter::start(testbed.ip(), testbed.get_gateway_address(0));
+    set_gateways(&mut testbed, [balancer.address]);
+    testbed.start().unwrap();
+    wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
+    balancer.set_gateway(testbed.get_gateway_address(1));
+    let expected = format!(
+        "unsupported load balancer: nodes 1 and 2 share {}",
+        balancer.address
+    );
+    wait_until("the vehicle's reason", || {
+        get_status(&testbed.gateways[1])["vehicles"][0]["reasons"]
+            .to_string()
+            .contains(&expected)
+    });
+    assert!(testbed.agents[0].read_log().contains(&expected));
+    assert_eq!(connect_monitor(&testbed).gateway_index, 1);
+}

@@ -30,9 +30,9 @@ impl Connection {
         self.tls.as_ref()?.session.find_confirmed_time()
     }
 
-    /// The site that the server has named in its handshake, while the TLS session is kept.
-    pub(crate) fn find_stated_site(&self) -> Option<crate::Site> {
-        self.tls.as_ref()?.session.peer_parameters().ok()??.site
+    /// The peer's transport parameters, while the TLS session is kept.
+    pub(crate) fn find_peer_parameters(&self) -> Option<crate::wire::TransportParameters> {
+        self.tls.as_ref()?.session.peer_parameters().ok()?
     }
 
     /// Puts path 0 on its link, which the handshake has validated and measured.

@@ -198,7 +198,7 @@ impl Server {
         };
         ids.local = context.codec.encode(local);
         let mut parameters = Connection::build_parameters(context, &ids);
-        parameters.site = self.config.site.clone();
+        self.config.describe_node(context.now, &mut parameters);
         let session = TlsSession::new_server(self.tls.clone(), &parameters).ok()?;
         let mut handshake = Handshake::new(context.now, Side::Server, route, ids, None);
         if is_validated {

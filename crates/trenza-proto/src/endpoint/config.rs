@@ -7,7 +7,8 @@ use std::time::Duration;
 use rustls::pki_types::ServerName;
 
 use crate::tls::ServerTls;
-use crate::{ClassSet, Site, Steering, TransportConfig};
+use crate::wire::TransportParameters;
+use crate::{ClassSet, Instant, Site, Steering, TransportConfig};
 
 /// What a client's interface may be used for.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -146,6 +147,15 @@ impl ServerConfig {
             limits: ServerLimits::default(),
             usage: super::NodeUsage::default(),
             unix_time_at_epoch,
+        }
+    }
+
+    /// Adds what a client needs for its choice of gateways.
+    pub(super) fn describe_node(&self, now: Instant, parameters: &mut TransportParameters) {
+        parameters.site = self.site.clone();
+        if self.load_balancer_key.is_none() {
+            parameters.unbalanced_node_id = Some(self.node_id.into());
+            parameters.uptime_ms = Some((now - Instant::ZERO).as_millis() as u64);
         }
     }
 

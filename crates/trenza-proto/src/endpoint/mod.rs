@@ -33,7 +33,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
-pub use directory::GatewayRecord;
+pub use directory::{GatewayRecord, SharedAddress};
 pub use node_usage::NodeUsage;
 pub(crate) use node_usage::SharedCounter;
 pub use server::WorkerMessage;

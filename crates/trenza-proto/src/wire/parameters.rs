@@ -22,6 +22,8 @@ const RESET_CHECK: u64 = 0x2a7e_5a07;
 const UNIX_TIME: u64 = 0x2a7e_5a20;
 const DATA_RESERVE: u64 = 0x2a7e_5a21;
 const SITE: u64 = 0x2a7e_5a22;
+const UNBALANCED_NODE_ID: u64 = 0x2a7e_5a30;
+const UPTIME: u64 = 0x2a7e_5a31;
 const ADDRESS_DISCOVERY: u64 = 0x9f81_a176;
 const MIN_ACK_DELAY: u64 = 0xff04_de1b;
 
@@ -66,6 +68,10 @@ macro_rules! define_parameters {
             pub data_reserve: Option<u64>,
             /// The server's site.
             pub site: Option<Site>,
+            /// The server's node ID, if no load balancer can read it from connection IDs.
+            pub unbalanced_node_id: Option<u64>,
+            /// The time since that server's start.
+            pub uptime_ms: Option<u64>,
         }
 
         impl Default for TransportParameters {
@@ -88,6 +94,8 @@ macro_rules! define_parameters {
                     unix_time: None,
                     data_reserve: None,
                     site: None,
+                    unbalanced_node_id: None,
+                    uptime_ms: None,
                 }
             }
         }
@@ -102,6 +110,8 @@ macro_rules! define_parameters {
                     (ADDRESS_DISCOVERY, self.address_discovery),
                     (UNIX_TIME, self.unix_time),
                     (DATA_RESERVE, self.data_reserve),
+                    (UNBALANCED_NODE_ID, self.unbalanced_node_id),
+                    (UPTIME, self.uptime_ms),
                 ]
                 .into_iter()
             }
@@ -120,6 +130,8 @@ macro_rules! define_parameters {
                     ADDRESS_DISCOVERY => self.address_discovery = Some(parse_integer(value, 0..=2)?),
                     UNIX_TIME => self.unix_time = Some(parse_integer(value, ANY)?),
                     DATA_RESERVE => self.data_reserve = Some(parse_integer(value, ANY)?),
+                    UNBALANCED_NODE_ID => self.unbalanced_node_id = Some(parse_integer(value, ANY)?),
+                    UPTIME => self.uptime_ms = Some(parse_integer(value, ANY)?),
                     _ => {}
                 }
                 Some(())
@@ -145,8 +157,8 @@ define_parameters! {
 impl TransportParameters {
     /// The content of the TLS extension.
     pub fn encode(&self) -> Vec<u8> {
-        // 17 integers of at most 17 bytes, 7 other parameters of at most 22, and the site.
-        let mut buffer = [0; 17 * 17 + 7 * 22 + 5 + Site::MAX_LENGTH];
+        // 19 integers of at most 17 bytes, 7 other parameters of at most 22, and the site.
+        let mut buffer = [0; 19 * 17 + 7 * 22 + 5 + Site::MAX_LENGTH];
         let mut writer = Writer::new(&mut buffer);
         for (id, value) in self.list_integers() {
             if let Some(value) = value {

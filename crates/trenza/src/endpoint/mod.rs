@@ -179,6 +179,14 @@ impl Endpoint {
         state.endpoint.list_gateway_addresses().concat()
     }
 
+    /// An address of a client's gateways behind which a load balancer has ignored connection IDs within the last hour.
+    pub fn shared_address(&self) -> Option<crate::SharedAddress> {
+        self.0.workers[0]
+            .lock_state()
+            .endpoint
+            .find_shared_address()
+    }
+
     /// The open connections that the application holds.
     pub fn connections(&self) -> Vec<Connection> {
         let connections = self

@@ -169,6 +169,12 @@ impl Monitor {
         feed.resumption = self.history.update_resumption(uptime, &feed);
         let mut warnings = self.describe_drops(now, agent);
         warnings.extend(feeds.into_iter().filter_map(|feed| feed.warning));
+        warnings.extend(
+            agent
+                .endpoint
+                .shared_address()
+                .map(|fault| fault.to_string()),
+        );
 
         let links = links
             .into_iter()

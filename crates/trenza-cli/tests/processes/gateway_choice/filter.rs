@@ -12,6 +12,7 @@ type Predicate = Box<dyn Fn(SocketAddr) -> bool + Send>;
 pub struct UplinkFilter {
     pub address: SocketAddr,
     is_blocked: Arc<Mutex<Predicate>>,
+    gateway: Arc<Mutex<SocketAddr>>,
     _runtime: Runtime,
 }
 
@@ -25,12 +26,23 @@ impl UplinkFilter {
         let socket = runtime.block_on(UdpSocket::bind((ip.into(), 0))).unwrap();
         let is_blocked = Arc::new(Mutex::<Predicate>::new(Box::new(|_| false)));
         let address = socket.local_addr().unwrap();
-        runtime.spawn(relay_uplink(socket.into(), gateway, is_blocked.clone()));
+        let gateway = Arc::new(Mutex::new(gateway));
+        runtime.spawn(relay_uplink(
+            socket.into(),
+            gateway.clone(),
+            is_blocked.clone(),
+        ));
         Self {
             address,
             is_blocked,
+            gateway,
             _runtime: runtime,
         }
+    }
+
+    /// Sends later datagrams to another gateway, as a balancer does after a source's address has changed.
+    pub fn set_gateway(&self, gateway: SocketAddr) {
+        *self.gateway.lock().unwrap() = gateway;
     }
 
     pub fn block_sources(&self, is_blocked: impl Fn(SocketAddr) -> bool + Send + 'static) {
@@ -40,7 +52,7 @@ impl UplinkFilter {
 
 async fn relay_uplink(
     socket: Arc<UdpSocket>,
-    gateway: SocketAddr,
+    gateway: Arc<Mutex<SocketAddr>>,
     is_blocked: Arc<Mutex<Predicate>>,
 ) {
     let (mut mappings, mut buffer) = (HashMap::new(), [0; 2000]);
@@ -48,6 +60,7 @@ async fn relay_uplink(
         if is_blocked.lock().unwrap()(source) {
             continue;
         }
+        let gateway = *gateway.lock().unwrap();
         let mapping = mappings.entry(source).or_insert_with(|| {
             let mapping = std::net::UdpSocket::bind((gateway.ip(), 0)).unwrap();
             mapping.set_nonblocking(true).unwrap();

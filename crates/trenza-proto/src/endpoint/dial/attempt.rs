@@ -151,14 +151,16 @@ impl Client {
             .connections
             .get(handle)
             .and_then(Connection::get_authenticated_chain);
-        let site = (core.connections.get(handle)).and_then(Connection::find_stated_site);
+        let parameters = (core.connections.get(handle))
+            .and_then(Connection::find_peer_parameters)
+            .unwrap_or_default();
         let position = self.dials.find_by_attempt(handle);
         let peer = core.context.links.peers.get_mut(gateway);
         let (Some(position), Some(chain), Some(peer)) = (position, chain, peer) else {
             return;
         };
-        peer.site = site.clone();
-        self.directory.set_site(gateway, site);
+        peer.site = parameters.site.clone();
+        (self.directory).record_parameters(core.context.now, gateway, &parameters);
         let known = &mut peer.identity;
         known.take_if(|identity| identity.certificates != chain);
         let identity = known

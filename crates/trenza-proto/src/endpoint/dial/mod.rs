@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use self::refusals::Refusals;
 use self::window::DialWindow;
 use super::client::Client;
-use super::directory::{Directory, Gateways};
+use super::directory::{Directory, Gateways, SharedAddress};
 use super::{Core, Endpoint, Role};
 use crate::link::{LinkHealth, PeerId};
 use crate::{
@@ -456,6 +456,14 @@ impl Endpoint {
     /// Client: whether a handshake has authenticated a gateway at `address`.
     pub fn is_address_verified(&self, address: SocketAddr) -> bool {
         matches!(&self.role, Role::Client(client) if client.directory.is_verified(address))
+    }
+
+    /// Client: a listed address behind which a load balancer has recently ignored connection IDs.
+    pub fn find_shared_address(&self) -> Option<SharedAddress> {
+        match &self.role {
+            Role::Client(client) => client.directory.find_shared_address(self.core.context.now),
+            Role::Server(_) => None,
+        }
     }
 
     /// Client: cancels a dial. Its result may already be queued as an event.

@@ -5,6 +5,7 @@
 //! instance. A candidate's site is the one that it has named in its latest handshake.
 
 mod history;
+mod shared_address;
 #[cfg(test)]
 mod tests;
 
@@ -17,7 +18,10 @@ use smallvec::SmallVec;
 
 pub use self::history::GatewayRecord;
 use self::history::History;
+pub use self::shared_address::SharedAddress;
+use self::shared_address::SharingDetector;
 use crate::link::PeerId;
+use crate::wire::TransportParameters;
 use crate::{Families, FourTuple, GatewayId, Instant, InterfaceId, Site};
 
 /// How long a gateway that failed or is draining is dialled last. It restarts without connections, so the
@@ -51,6 +55,7 @@ struct Candidate {
     avoid_until: Instant,
     /// A dial timed out after trying the address. The next one starts with those that it did not reach.
     is_unanswered: bool,
+    sharing: SharingDetector,
 }
 
 /// The address that a link has now.
@@ -133,6 +138,7 @@ impl Directory {
                 handshakes: SmallVec::new(),
                 avoid_until: Instant::ZERO,
                 is_unanswered: false,
+                sharing: SharingDetector::default(),
             };
             let is_free = |id: &PeerId| !self.is_dialable(*id) && !has_connections(*id);
             let gateway = self.list_ids().find(is_free);
@@ -224,6 +230,29 @@ impl Directory {
 
     pub(super) fn set_site(&mut self, gateway: PeerId, site: Option<Site>) {
         (self.history).set_site(self.candidates[gateway].address, site);
+    }
+
+    /// Records what `gateway` has stated in a handshake.
+    pub(super) fn record_parameters(
+        &mut self,
+        now: Instant,
+        gateway: PeerId,
+        parameters: &TransportParameters,
+    ) {
+        self.set_site(gateway, parameters.site.clone());
+        let Candidate {
+            address, sharing, ..
+        } = &mut self.candidates[gateway];
+        let previous = sharing.find_fault(now, *address);
+        sharing.record_handshake(now, parameters);
+        if let (None, Some(fault)) = (previous, sharing.find_fault(now, *address)) {
+            tracing::error!("{fault}");
+        }
+    }
+
+    pub(super) fn find_shared_address(&self, now: Instant) -> Option<SharedAddress> {
+        let mut listed = self.candidates.iter().filter(|each| each.rank.is_some());
+        listed.find_map(|each| each.sharing.find_fault(now, each.address))
     }
 
     /// Whether both are known to be in one site. A gateway that names none shares it with no other.

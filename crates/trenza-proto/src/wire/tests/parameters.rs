@@ -75,6 +75,8 @@ proptest! {
             overload_frame: !flag,
             reset_check: flag,
             unix_time: flag.then_some(values[3]),
+            unbalanced_node_id: flag.then_some(values[4]),
+            uptime_ms: flag.then_some(values[5]),
             data_reserve: flag.then_some(values[3]),
             site: flag.then(|| "a".repeat(1 + values[3] as usize % 63).parse().unwrap()),
         };
