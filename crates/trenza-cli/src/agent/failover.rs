@@ -40,10 +40,22 @@ pub struct InstanceWatch {
 
 impl Failover {
     pub fn spawn(config: &ForwardConfig, dialer: &Arc<Dialer>, client: &Client) -> Arc<Self> {
+        let has_timeout = config.class == ClassName::Realtime || config.protocol == Protocol::Udp;
+        Self::spawn_for_service(&config.service, config.class, has_timeout, dialer, client)
+    }
+
+    /// Without calls of [`watch_instance`](Self::watch_instance), it moves streams and resets none.
+    pub fn spawn_for_service(
+        service: &Name,
+        class: ClassName,
+        has_timeout: bool,
+        dialer: &Arc<Dialer>,
+        client: &Client,
+    ) -> Arc<Self> {
         let failover = Arc::new(Self {
-            service: config.service.clone(),
-            class: config.class,
-            has_timeout: config.class == ClassName::Realtime || config.protocol == Protocol::Udp,
+            service: service.clone(),
+            class,
+            has_timeout,
             dialer: Arc::clone(dialer),
             client: client.clone(),
             bypassed: Mutex::default(),

@@ -15,6 +15,7 @@ use trenza_tunnel::{HubId, HubSession, MAX_HUB_COUNT, VehicleTunnel};
 use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
 
 use crate::agent::dialer::Dialer;
+use crate::agent::failover::Failover;
 use crate::config::{ClassName, Name};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -124,7 +125,9 @@ fn create_client(dialer: &Arc<Dialer>, class: ClassName, index: Index) -> Result
     config.probes_idle_routes = false;
     // The connector's credentials can change while the connection to the gateway lasts.
     config.retried_codes = vec![Refusal::Unauthorized as u64];
-    Ok(dialer.create_resumable_client(config))
+    let client = dialer.create_resumable_client(config);
+    Failover::spawn_for_service(&Name::tunnel(), class, false, dialer, &client);
+    Ok(client)
 }
 
 fn describe_session(session: Session, class: ClassName) -> Option<HubSession> {
