@@ -51,8 +51,8 @@ pub enum EventKind {
     /// The receiver saw the reset of a frame's stream. One that precedes the stream's header counts for
     /// each video flow of the connection.
     FrameReset,
-    /// A service behind a connector accepted the connection, which no gateway's fault may end.
-    ConnectedThroughConnector,
+    /// A service behind the connector of this index accepted the connection, which no gateway's fault may end.
+    ConnectedThroughConnector(u16),
     /// The upload store held a file with these bytes.
     Stored(Range<u64>),
     /// The gateway's transport acknowledged more of a stored upload, and now has these bytes of its file.

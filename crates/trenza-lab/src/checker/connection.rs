@@ -29,6 +29,7 @@ const CLOCK_MARGIN: Time = SECOND / 10;
 pub struct Connection<'a> {
     /// `None` behind a connector.
     pub node: Option<usize>,
+    connector: Option<usize>,
     pub opened: Time,
     accepted: Option<Time>,
     vehicle_close: Option<(Time, &'a str)>,
@@ -36,7 +37,7 @@ pub struct Connection<'a> {
     /// When the vehicle left a draining node for the next.
     retired: Option<Time>,
     closed_paths: Vec<(Time, usize)>,
-    /// When its node crashed, if that was while the vehicle held it.
+    /// When its node or connector crashed, if that was while the vehicle held it.
     pub node_crash: Option<Time>,
     /// The vehicle closed it, because its node was paused or partitioned for too long while another ran.
     pub is_abandoned: bool,
@@ -90,15 +91,16 @@ pub fn list_connections<'a>(
 ) -> BTreeMap<u32, Connection<'a>> {
     let mut connections = BTreeMap::new();
     for event in events {
-        let node = match event.kind {
-            EventKind::Connected(node) => Some(node.into()),
-            EventKind::ConnectedThroughConnector => None,
+        let (node, connector) = match event.kind {
+            EventKind::Connected(node) => (Some(node.into()), None),
+            EventKind::ConnectedThroughConnector(connector) => (None, Some(connector.into())),
             _ => continue,
         };
         connections.insert(
             event.attempt,
             Connection {
                 node,
+                connector,
                 opened: event.time,
                 ..Connection::default()
             },
@@ -143,9 +145,11 @@ pub fn list_connections<'a>(
         };
         let is_rejected =
             connection.accepted.is_none() && connection.vehicle_close.is_some_and(is_crash_error);
-        let downtimes = connection
-            .node
-            .map_or(&[][..], |node| &plan.nodes[node].downtimes);
+        let downtimes = &match (connection.node, connection.connector) {
+            (Some(node), _) => plan.nodes[node].downtimes.clone(),
+            (None, Some(connector)) => plan.plan_connector(connector).downtimes,
+            (None, None) => Vec::new(),
+        };
         let during_handshake = downtimes.iter().find(|downtime| {
             is_rejected
                 && (downtime.start..downtime.start + HANDSHAKE_TRANSIT).contains(&connection.opened)

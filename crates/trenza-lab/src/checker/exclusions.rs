@@ -12,7 +12,7 @@ use crate::time::{
 
 /// A stall after a peer's crash is exempt until the vehicle has had a usable link and a running node for
 /// this long.
-const REPLACEMENT_TIMEOUT: Time = 30 * SECOND;
+pub(super) const REPLACEMENT_TIMEOUT: Time = 30 * SECOND;
 /// A stream through a connector leaves a failed gateway within this time (docs/connector.md).
 const VERDICT_DELAY: Time = 2 * SECOND;
 /// The time from a node's scheduled start until its process runs and a vehicle has connected to it.
@@ -37,6 +37,7 @@ impl FlowChecker<'_, '_, '_> {
             true => self.list_outages_of_known_nodes(),
             false => self.list_outages_of_unknown_nodes(),
         });
+        excluded.extend(self.list_connector_failovers());
         merge_periods(excluded.into_iter().filter(|period| !period.is_empty()))
     }
 
@@ -162,10 +163,13 @@ impl FlowChecker<'_, '_, '_> {
             .map(|(connection, opened)| connection.period().end..opened)
     }
 
-    /// When the time since `crash` with both a usable link and a running node adds up to
-    /// [`REPLACEMENT_TIMEOUT`].
     fn find_replacement_deadline(&self, crash: Time) -> Time {
-        let remaining = self.skip_usable_time(self.list_node_uptimes(crash), REPLACEMENT_TIMEOUT);
+        self.find_deadline(crash, REPLACEMENT_TIMEOUT)
+    }
+
+    /// When the time since `crash` with both a usable link and a running node adds up to `timeout`.
+    pub(super) fn find_deadline(&self, crash: Time, timeout: Time) -> Time {
+        let remaining = self.skip_usable_time(self.list_node_uptimes(crash), timeout);
         remaining.first().map_or(NEVER, |period| period.start)
     }
 

@@ -1,6 +1,7 @@
 //! Computes the metrics from a recording and the plan. It knows nothing of the transport's state.
 
 mod connection;
+mod connector_crash;
 mod exclusions;
 mod flow;
 mod gateway_outage;

@@ -205,6 +205,7 @@ impl Generator {
             hedging: None,
             backend_node_count: node_count,
             node_sites: None,
+            site_rtt_ms: None,
             link_profiles,
             traffic_profiles,
             vehicle_groups: vec![group],

@@ -6,6 +6,7 @@ mod link;
 mod partition;
 mod reachability;
 mod route;
+mod sites;
 mod usability;
 
 use std::collections::BTreeMap;
@@ -302,8 +303,11 @@ impl Plan {
     }
 
     fn plan_node(&self, node_index: u16) -> NodePlan {
+        let site = self.find_node_site(node_index.into());
         NodePlan {
-            downtimes: self.list_periods(None, |kind| *kind == FaultKind::NodeCrash { node_index }),
+            downtimes: self.list_periods(None, |kind| {
+                *kind == FaultKind::NodeCrash { node_index } || sites::is_site_crash(kind, site)
+            }),
             pauses: self.list_periods(None, |kind| *kind == FaultKind::NodePause { node_index }),
             upgrades: self
                 .list_periods(None, |kind| *kind == FaultKind::NodeUpgrade { node_index }),

@@ -118,6 +118,26 @@ pub enum FaultKind {
         /// The node, counted from 0.
         node_index: u16,
     },
+    /// Kills a site's nodes and connectors, and restarts them at the end.
+    SiteCrash {
+        /// A name in `node_sites`.
+        site: String,
+    },
+    /// Drops the packets between a site and the other sites. Vehicles still reach all of them.
+    SitePartition {
+        /// A name in `node_sites`.
+        site: String,
+    },
+}
+
+impl FaultKind {
+    /// The site that the fault affects as a whole.
+    pub fn get_site(&self) -> Option<&String> {
+        match self {
+            Self::SiteCrash { site } | Self::SitePartition { site } => Some(site),
+            _ => None,
+        }
+    }
 }
 
 /// What a node's state directory is replaced with.
@@ -187,6 +207,13 @@ impl Fault {
             "repeat_interval_s is required when repeat_count is above 1"
         );
         scenario.check_group_names(&self.groups)?;
+        if let Some(site) = self.kind.get_site() {
+            let mut sites = scenario.node_sites.iter().flatten();
+            ensure!(
+                sites.any(|other| other == site),
+                "site is {site:?}, expected a name in node_sites"
+            );
+        }
         match &self.kind {
             FaultKind::SetLink { values } => {
                 ensure!(

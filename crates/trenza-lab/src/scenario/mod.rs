@@ -62,6 +62,8 @@ pub struct Scenario {
     pub backend_node_count: u16,
     /// The site of each node, in order. Vehicles are not told.
     pub node_sites: Option<Vec<String>>,
+    /// The RTT between the programs of two sites.
+    pub site_rtt_ms: Option<f64>,
     /// Link profiles by name.
     pub link_profiles: BTreeMap<String, LinkProfile>,
     /// Traffic profiles by name.
@@ -212,6 +214,11 @@ impl Scenario {
                 site.parse::<Site>().context("in node_sites")?;
             }
         }
+        check_range("site_rtt_ms", self.site_rtt_ms, 0.0..=10_000.0)?;
+        ensure!(
+            self.site_rtt_ms.is_none() || self.node_sites.is_some(),
+            "site_rtt_ms needs node_sites"
+        );
         let packet_rate = self.node_limit.map(|limit| limit.packets_per_s);
         check_range("node_limit.packets_per_s", packet_rate, 1..=1 << 29)?;
         let window = self.stream_receive_window_bytes;

@@ -77,7 +77,7 @@ fn record_run_with_connector() -> (Plan, Recording) {
     for events in &mut recording.events {
         events.retain(|event| matches!(event.kind, EventKind::Read(_)));
     }
-    let connected = EventKind::ConnectedThroughConnector;
+    let connected = EventKind::ConnectedThroughConnector(0);
     add_event(&mut recording, SECOND, MONITOR, connected);
     (plan, recording)
 }

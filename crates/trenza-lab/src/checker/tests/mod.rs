@@ -7,6 +7,7 @@ mod ideal;
 mod integrity;
 mod queues;
 mod schedule;
+mod sites;
 
 use super::measure_checks;
 use crate::plan::{FlowId, Plan};

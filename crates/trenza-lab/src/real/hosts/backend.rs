@@ -10,9 +10,12 @@ use clap::Args;
 
 use super::node::NodeArguments;
 use super::{RunDirectory, Settings};
-use crate::plan::{NodePlan, NodeTransition, Plan};
+use crate::plan::{NodePlan, Plan};
 use crate::real::clock::Clock;
-use crate::real::programs::{Application, BackendProgram, GatewayOptions, Services, StoreConsumer};
+use crate::real::programs::{
+    Application, BackendProgram, GatewayOptions, ServiceHost, Services, StoreConsumer,
+    relay_other_sites,
+};
 use crate::real::system::{abort_on_panic, raise_file_limit};
 use crate::time::{SECOND, measure};
 
@@ -26,7 +29,7 @@ pub struct ConnectorArguments {
     directory: RunDirectory,
     /// The connector's position in --connectors, counted from 0.
     #[arg(long)]
-    index: usize,
+    index: u16,
     /// The address to bind [default: the connector's address in --connectors].
     #[arg(long)]
     listen: Option<SocketAddr>,
@@ -37,7 +40,7 @@ fn start_services(
     settings: &Settings,
     plan: Plan,
     records: &Path,
-    node_index: Option<u16>,
+    host: ServiceHost,
 ) -> Result<(&'static Application, Services, PathBuf)> {
     abort_on_panic();
     raise_file_limit()?;
@@ -54,7 +57,7 @@ fn start_services(
     let _context = Box::leak(Box::new(runtime)).enter();
     Ok((
         application,
-        Services::start(application, node_index)?,
+        Services::start(application, host)?,
         events_path,
     ))
 }
@@ -63,8 +66,12 @@ fn start_services(
 pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> Result<()> {
     let (directory, index) = (&arguments.directory, usize::from(arguments.index));
     let records = directory.locate_node_records(index);
-    let (application, services, events_path) =
-        start_services(&settings, plan, &records, Some(arguments.index))?;
+    let (application, services, events_path) = start_services(
+        &settings,
+        plan,
+        &records,
+        ServiceHost::Gateway(arguments.index),
+    )?;
     let installation = directory.create_installation(&settings, &format!("node-{index}"))?;
     // The consumer removes every file, so the store is always a new directory of this run.
     let start_ns = settings
@@ -77,6 +84,9 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
         .unwrap_or(&directory.path);
     let store_directory = store_parent.join(format!("store-{start_ns}"));
     let consumer = StoreConsumer::new(application, &store_directory, arguments.index)?;
+    let mut peers = settings.node_addresses.clone();
+    let mut connectors = settings.connector_addresses.clone();
+    relay_other_sites(application, index, &mut peers, &mut connectors)?;
     let options = GatewayOptions {
         node_index: arguments.index,
         listen: arguments.listen.unwrap_or(settings.node_addresses[index]),
@@ -84,8 +94,8 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
         xdp_interface: arguments.xdp_interface.as_deref(),
         store_directory: &store_directory,
         ticket_secret: settings.ticket_secret,
-        connectors: &settings.connector_addresses,
-        peers: &settings.node_addresses,
+        connectors: &connectors,
+        peers: &peers,
     };
     let node = installation.configure_gateway(&application.plan, &options, &services)?;
 
@@ -124,25 +134,39 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
     }
 }
 
+/// Runs a connector, and causes its scheduled crashes.
 pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
-    let (directory, index) = (&arguments.directory, arguments.index);
+    let (directory, index) = (&arguments.directory, usize::from(arguments.index));
     let (settings, plan) = directory.load_plan()?;
     let count = settings.connector_addresses.len();
     let address = (settings.connector_addresses.get(index))
         .with_context(|| format!("--index is {index}, expected less than {count}"))?;
     let listen = arguments.listen.unwrap_or(*address);
     let records = directory.locate_connector_records(index);
-    let (application, services, events_path) = start_services(&settings, plan, &records, None)?;
+    let (application, services, events_path) = start_services(
+        &settings,
+        plan,
+        &records,
+        ServiceHost::Connector(arguments.index),
+    )?;
     let installation = directory.create_installation(&settings, &format!("connector-{index}"))?;
     BackendProgram {
         application,
-        node: installation.configure_connector(listen, &services)?,
+        node: installation.configure_connector(
+            listen,
+            application.plan.find_connector_site(index),
+            &services,
+        )?,
         services,
         subcommand: "connector",
         locate_state: Box::new(move |_| installation.directory.join("state")),
         port: listen.port(),
         initial_program: None,
-        transitions: [(0, NodeTransition::Start)].into(),
+        transitions: application
+            .plan
+            .plan_connector(index)
+            .list_transitions()
+            .into(),
         upgrade_times: [].into(),
         drain_timeout_s: None,
         events_path,

@@ -17,7 +17,7 @@ use super::check::merge_records;
 use super::prepare::Topology;
 use crate::plan::Plan;
 use crate::real::Options;
-use crate::real::programs::{ProgramOptions, count_descriptors, needs_connector};
+use crate::real::programs::{ProgramOptions, count_connectors, count_descriptors};
 use crate::real::system::get_file_limit;
 use crate::recording::Recording;
 use crate::report::GeneratorStats;
@@ -75,7 +75,7 @@ pub fn run_locally(
     };
     let topology = Topology {
         nodes: reserve_addresses(plan.nodes.len())?,
-        connectors: reserve_addresses(needs_connector(plan).into())?,
+        connectors: reserve_addresses(count_connectors(plan))?,
         share_count: count_shares(plan, programs)?.try_into()?,
     };
     let start =

@@ -11,7 +11,7 @@ use clap::Args;
 
 use super::{RunDirectory, SETTINGS_FILE, Settings, TRACE_DIRECTORY};
 use crate::plan::Plan;
-use crate::real::programs::{ProgramOptions, needs_connector};
+use crate::real::programs::{ProgramOptions, count_connectors};
 use crate::real::{check_real_time_support, create_authority};
 use crate::scenario::{FaultKind, Scenario};
 
@@ -43,7 +43,7 @@ pub struct Topology {
     /// The IP address and UDP port of each node. Their number replaces backend_node_count.
     #[arg(long, required = true, value_delimiter = ',')]
     pub nodes: Vec<SocketAddr>,
-    /// The IP address and port of each connector.
+    /// The IP address and port of each connector. They go to the sites of node_sites in turn.
     #[arg(long, value_delimiter = ',', requires = "programs")]
     pub connectors: Vec<SocketAddr>,
     /// The number of `hosts fleet` processes.
@@ -61,9 +61,10 @@ pub fn prepare_run(arguments: PrepareArguments) -> Result<()> {
     programs.apply_to_plan(&mut plan);
     programs.check_support(&plan)?;
     check_support(&plan, &topology.nodes)?;
+    let connector_count = count_connectors(&plan);
     ensure!(
-        !needs_connector(&plan) || !topology.connectors.is_empty(),
-        "--connector-classes selects flows of the scenario, so --connectors is required"
+        topology.connectors.len() >= connector_count,
+        "--connector-classes selects flows of the scenario, so --connectors needs an address for each site: {connector_count} in all"
     );
     let start_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64().ceil() as u64
         + u64::from(arguments.start_delay_s);

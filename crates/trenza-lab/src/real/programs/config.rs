@@ -93,9 +93,17 @@ impl Installation {
         Ok(node)
     }
 
-    pub fn configure_connector(&self, listen: SocketAddr, services: &Services) -> Result<Node> {
+    pub fn configure_connector(
+        &self,
+        listen: SocketAddr,
+        site: Option<&str>,
+        services: &Services,
+    ) -> Result<Node> {
         let mut node = self.create_node("connector", Role::Connector, CONNECTOR_NAME, &None)?;
         node.merge_config(toml! { listen = (listen.to_string()) })?;
+        if let Some(site) = site {
+            node.merge_config(toml! { site = site })?;
+        }
         add_services(&mut node, services)?;
         Ok(node)
     }

@@ -7,6 +7,7 @@ mod config;
 mod links;
 mod services;
 mod shard;
+mod site_network;
 mod store;
 mod tcp;
 #[cfg(test)]
@@ -24,8 +25,9 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::application::Application;
 pub(super) use self::backend::BackendProgram;
 pub(super) use self::config::{GatewayOptions, Installation};
-pub(super) use self::services::{Services, needs_connector};
+pub(super) use self::services::{ServiceHost, Services, count_connectors};
 pub(super) use self::shard::Shard;
+pub(super) use self::site_network::relay_other_sites;
 pub(super) use self::store::StoreConsumer;
 pub(super) use self::vehicle::count_descriptors;
 use crate::plan::Plan;

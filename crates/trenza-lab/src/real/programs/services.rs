@@ -35,11 +35,20 @@ pub fn list_services(plan: &Plan) -> BTreeMap<String, Route> {
         .collect()
 }
 
-/// Whether any of the plan's services is behind a connector.
-pub fn needs_connector(plan: &Plan) -> bool {
-    list_services(plan)
-        .values()
-        .any(|route| matches!(route, Route::Connector(_)))
+/// The fewest connectors that `plan` needs: one for each site, if any service is behind them.
+pub fn count_connectors(plan: &Plan) -> usize {
+    let mut routes = list_services(plan).into_values();
+    match routes.any(|route| matches!(route, Route::Connector(_))) {
+        true => plan.list_sites().len().max(1),
+        false => 0,
+    }
+}
+
+/// The program in front of some services, with its index.
+#[derive(Clone, Copy)]
+pub enum ServiceHost {
+    Gateway(u16),
+    Connector(u16),
 }
 
 /// Running services. They outlive the processes of the gateway or connector in front of them.
@@ -51,22 +60,25 @@ pub struct Services {
 }
 
 impl Services {
-    /// Starts the services of the node with `node_index`, or of a connector, on the current runtime.
-    pub fn start(application: &'static Application, node_index: Option<u16>) -> Result<Self> {
+    /// Starts the services of `host` on the current runtime.
+    pub fn start(application: &'static Application, host: ServiceHost) -> Result<Self> {
         let mut services = Self {
             addresses: BTreeMap::new(),
             listeners: JoinSet::new(),
             connections: TaskTracker::new(),
         };
-        let connected =
-            node_index.map_or(EventKind::ConnectedThroughConnector, EventKind::Connected);
         for (name, route) in list_services(&application.plan) {
-            let protocol = match (route, node_index) {
-                (Route::Direct(protocol), Some(_)) | (Route::Connector(protocol), None) => protocol,
+            let (protocol, connected) = match (route, host) {
+                (Route::Direct(protocol), ServiceHost::Gateway(index)) => {
+                    (protocol, EventKind::Connected(index))
+                }
+                (Route::Connector(protocol), ServiceHost::Connector(index)) => {
+                    (protocol, EventKind::ConnectedThroughConnector(index))
+                }
                 _ => continue,
             };
             let address = match protocol {
-                Protocol::Tcp => services.start_tcp(application, connected.clone()),
+                Protocol::Tcp => services.start_tcp(application, connected),
                 Protocol::Udp => services.start_udp(application),
             };
             let address = address.with_context(|| format!("cannot start service {name}"))?;
