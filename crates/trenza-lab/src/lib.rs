@@ -14,6 +14,7 @@ pub mod explore;
 mod fleet;
 mod host;
 mod id_loss;
+mod namespace;
 mod percentile;
 pub mod plan;
 pub mod program_usage;

@@ -53,6 +53,8 @@ pub enum EventKind {
     FrameReset,
     /// A service behind the connector of this index accepted the connection, which no gateway's fault may end.
     ConnectedThroughConnector(u16),
+    /// A service behind the IP tunnel accepted the connection, which no fault of a gateway or connector may end.
+    ConnectedThroughTunnel,
     /// The upload store held a file with these bytes.
     Stored(Range<u64>),
     /// The gateway's transport acknowledged more of a stored upload, and now has these bytes of its file.

@@ -94,6 +94,7 @@ pub fn list_connections<'a>(
         let (node, connector) = match event.kind {
             EventKind::Connected(node) => (Some(node.into()), None),
             EventKind::ConnectedThroughConnector(connector) => (None, Some(connector.into())),
+            EventKind::ConnectedThroughTunnel => (None, None),
             _ => continue,
         };
         connections.insert(

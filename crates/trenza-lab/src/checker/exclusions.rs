@@ -115,8 +115,10 @@ impl FlowChecker<'_, '_, '_> {
         let margin = SIGNAL_MARGIN.max(recording.crash_delay) + recording.fault_tolerance;
         let arrival = history.find_first_arrival_after(start + margin);
         match flow.route {
-            Route::Connector(_) if flow.transport_class() == Class::Realtime => start,
-            Route::Connector(_) => arrival.min(start + VERDICT_DELAY),
+            Route::Connector(_) | Route::Tunnel(_) if flow.transport_class() == Class::Realtime => {
+                start
+            }
+            Route::Connector(_) | Route::Tunnel(_) => arrival.min(start + VERDICT_DELAY),
             _ => arrival,
         }
     }

@@ -66,6 +66,8 @@ pub struct Plan {
     pub has_operator: bool,
     /// The classes whose services are behind a connector, if the shipped programs carry the flows.
     pub connector_classes: Option<Vec<FlowClass>>,
+    /// The classes that the shipped programs carry in the IP tunnel.
+    pub tunnel_classes: Vec<FlowClass>,
     /// Shared cells by link profile.
     pub cells: BTreeMap<String, CellPlan>,
     /// Every start and end of a check's window, in order.
@@ -164,6 +166,7 @@ impl Plan {
                 .iter()
                 .any(|fault| matches!(fault.kind, FaultKind::NodeUpgrade { .. })),
             connector_classes: None,
+            tunnel_classes: Vec::new(),
             group_flows: scenario.vehicle_groups.iter().map(copy_flows).collect(),
             fault_shifts: Vec::new(),
             traces: load_traces(&scenario, trace_directory)?,

@@ -16,12 +16,14 @@ pub enum Route {
     Direct(Protocol),
     /// A forward to a service behind a connector.
     Connector(Protocol),
+    /// The IP tunnel, with the applications' own TCP or UDP from end to end.
+    Tunnel(Protocol),
     /// The agent's uploads, which end in the gateways' store.
     Store,
 }
 
 /// The protocol of a forward, as in the programs' configuration keys.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, strum::Display)]
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, strum::Display)]
 #[strum(serialize_all = "lowercase")]
 pub enum Protocol {
     /// One connection for each flow.
@@ -31,10 +33,12 @@ pub enum Protocol {
 }
 
 impl Route {
-    /// The protocol of the flow's forward, if it has one.
+    /// The protocol of the flow's sockets, if it has any.
     pub fn protocol(self) -> Option<Protocol> {
         match self {
-            Self::Direct(protocol) | Self::Connector(protocol) => Some(protocol),
+            Self::Direct(protocol) | Self::Connector(protocol) | Self::Tunnel(protocol) => {
+                Some(protocol)
+            }
             Self::Library | Self::Store => None,
         }
     }
@@ -46,6 +50,11 @@ impl Route {
 }
 
 impl Plan {
+    /// Whether the vehicles and connectors have an IP tunnel.
+    pub fn has_tunnel(&self) -> bool {
+        !self.tunnel_classes.is_empty()
+    }
+
     /// The route of the flows of `profile`.
     pub fn select_route(&self, profile: &TrafficProfile) -> Route {
         let Some(connector_classes) = &self.connector_classes else {
@@ -64,7 +73,9 @@ impl Plan {
         // The agent uploads only in the `bulk` class.
         let is_stored =
             class == FlowClass::Upload && profile.priority == BULK_PRIORITY && !needs_tcp;
-        if connector_classes.contains(&class) {
+        if self.tunnel_classes.contains(&class) {
+            Route::Tunnel(protocol)
+        } else if connector_classes.contains(&class) {
             Route::Connector(protocol)
         } else if is_stored {
             Route::Store

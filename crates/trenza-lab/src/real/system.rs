@@ -113,9 +113,9 @@ fn sum_lines(path: &str, parse_line: impl Fn(&[&str]) -> Option<u64>) -> Result<
         .sum())
 }
 
-/// The datagrams that the IPv4 sockets on these `ports` have dropped at a full buffer.
+/// The datagrams that the IPv4 sockets on these `ports` of the thread's namespace have dropped at a full buffer.
 pub fn count_socket_drops(ports: &[u16]) -> Result<u64> {
-    sum_lines("/proc/net/udp", |fields| {
+    sum_lines("/proc/thread-self/net/udp", |fields| {
         let port = u16::from_str_radix(fields.get(1)?.split_once(':')?.1, 16).ok()?;
         fields
             .last()

@@ -8,7 +8,6 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use anyhow::{Context, Result, bail};
 use etherparse::{IpNumber, Ipv4Header, Ipv4Slice, UdpHeader, UdpSlice};
-use nix::sched::{CloneFlags, unshare};
 use trenza_proto::prefetch::prefetch_value;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
@@ -16,6 +15,7 @@ use super::generator::Sockets;
 use super::pool::MAX_SHARD_COUNT;
 use super::system::count_device_drops;
 use crate::fleet::Datagram;
+use crate::namespace::enter_new_namespace;
 use crate::plan::Plan;
 
 /// The address of the first device. Each later one has the next subnet of 10.0.0.0/8.
@@ -36,8 +36,7 @@ impl TunSockets {
     /// Moves the calling thread, with all that it starts later, to a new network namespace that has
     /// `device_count` devices.
     pub fn enter_namespace(device_count: usize) -> Result<Vec<Self>> {
-        unshare(CloneFlags::CLONE_NEWNET)
-            .context("--tun needs root, to create a network namespace")?;
+        enter_new_namespace().context("for --tun")?;
         (0..device_count as u32).map(Self::create_device).collect()
     }
 

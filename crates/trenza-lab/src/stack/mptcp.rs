@@ -1,7 +1,7 @@
 //! The kernel's Multipath TCP as a peer. Each side has a network namespace with a TUN device, whose
 //! packets cross the same emulator as the other stacks' datagrams. Needs root and `ip`.
 
-mod namespace;
+mod device;
 mod tunnel;
 
 use std::fmt;
@@ -17,10 +17,11 @@ use tokio::net::{TcpSocket, TcpStream, UdpSocket};
 use tokio_util::task::AbortOnDropHandle;
 use trenza_proto::Class;
 
-use self::namespace::{Namespace, run_ip, set_sysctl};
+use self::device::create_device;
 use self::tunnel::{SERVER, map_to_namespace, run_client_tunnel, run_server_tunnel};
 use super::tcp::{Dialer, TcpClient, spawn_acceptor};
 use super::{Client, ClientOptions, Server, StreamHandler};
+use crate::namespace::{Namespace, run_ip, set_sysctl};
 
 /// The choices that matter for MPTCP.
 #[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
@@ -94,7 +95,7 @@ struct MptcpServer {
 }
 
 pub async fn start_server(settings: Settings, handler: StreamHandler) -> Result<Box<dyn Server>> {
-    let (namespace, device) = Namespace::create(&[*SERVER.ip()])?;
+    let (namespace, device) = create_device(&[*SERVER.ip()])?;
     namespace.run(|| settings.apply())?;
     let socket = settings.create_socket(&namespace)?;
     socket.bind(SERVER.into())?;
@@ -129,7 +130,7 @@ pub async fn start_client(settings: Settings, options: ClientOptions) -> Result<
         .iter()
         .map(map_address)
         .collect::<Result<_>>()?;
-    let (namespace, device) = Namespace::create(&addresses)?;
+    let (namespace, device) = create_device(&addresses)?;
     namespace.run(|| {
         settings.apply()?;
         let mut others = addresses[1..].iter();

@@ -13,8 +13,8 @@ use super::{RunDirectory, Settings};
 use crate::plan::{NodePlan, Plan};
 use crate::real::clock::Clock;
 use crate::real::programs::{
-    Application, BackendProgram, GatewayOptions, ServiceHost, Services, StoreConsumer,
-    relay_other_sites,
+    Application, BackendProgram, ConnectorHost, GatewayOptions, ServiceHost, Services,
+    StoreConsumer, relay_other_sites,
 };
 use crate::real::system::{abort_on_panic, raise_file_limit};
 use crate::time::{SECOND, measure};
@@ -118,6 +118,7 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
         services,
         node,
         subcommand: "gateway",
+        host: None,
         locate_state: Box::new(locate_state),
         port: options.listen.port(),
         initial_program: settings.programs.upgrade_from,
@@ -152,13 +153,14 @@ pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
     let installation = directory.create_installation(&settings, &format!("connector-{index}"))?;
     BackendProgram {
         application,
-        node: installation.configure_connector(
-            listen,
-            application.plan.find_connector_site(index),
-            &services,
-        )?,
+        node: installation.configure_connector(&application.plan, index, listen, &services)?,
         services,
         subcommand: "connector",
+        host: application
+            .plan
+            .has_tunnel()
+            .then(|| ConnectorHost::create(index))
+            .transpose()?,
         locate_state: Box::new(move |_| installation.directory.join("state")),
         port: listen.port(),
         initial_program: None,

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use trenza_testbed::Process;
 
@@ -17,7 +17,9 @@ use super::check::merge_records;
 use super::prepare::Topology;
 use crate::plan::Plan;
 use crate::real::Options;
-use crate::real::programs::{ProgramOptions, count_connectors, count_descriptors};
+use crate::real::programs::{
+    ProgramOptions, count_connectors, count_descriptors, enter_run_namespace, get_connector_address,
+};
 use crate::real::system::get_file_limit;
 use crate::recording::Recording;
 use crate::report::GeneratorStats;
@@ -27,6 +29,8 @@ const BACKEND_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// The processes need this long to start, and to write each vehicle's certificate and configuration.
 const START_DELAY: Duration = Duration::from_secs(4);
 const START_DELAY_PER_VEHICLE: Duration = Duration::from_millis(4);
+/// Each namespace takes a run of `ip`.
+const START_DELAY_PER_NAMESPACE: Duration = Duration::from_millis(25);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The share of a process's file descriptors that its vehicles may take. The rest is for the NATs' sockets.
 const VEHICLE_DESCRIPTOR_PERCENT: usize = 75;
@@ -50,6 +54,11 @@ pub fn run_locally(
     directories: &LocalDirectories,
 ) -> Result<(Recording, GeneratorStats)> {
     programs.apply_to_plan(plan);
+    let mut delay_per_vehicle = START_DELAY_PER_VEHICLE;
+    if plan.has_tunnel() {
+        enter_run_namespace().context("for --tunnel-classes")?;
+        delay_per_vehicle += START_DELAY_PER_NAMESPACE;
+    }
     let temporary_directory = tempfile::tempdir()?;
     let store = tempfile::tempdir_in(
         directories
@@ -75,11 +84,15 @@ pub fn run_locally(
     };
     let topology = Topology {
         nodes: reserve_addresses(plan.nodes.len())?,
-        connectors: reserve_addresses(count_connectors(plan))?,
+        connectors: match plan.has_tunnel() {
+            true => (0..count_connectors(plan))
+                .map(get_connector_address)
+                .collect(),
+            false => reserve_addresses(count_connectors(plan))?,
+        },
         share_count: count_shares(plan, programs)?.try_into()?,
     };
-    let start =
-        SystemTime::now() + START_DELAY + START_DELAY_PER_VEHICLE * plan.vehicles.len() as u32;
+    let start = SystemTime::now() + START_DELAY + delay_per_vehicle * plan.vehicles.len() as u32;
     let mut settings = directory.create(
         plan,
         topology,

@@ -131,6 +131,10 @@ fn check_support(plan: &Plan, nodes: &[SocketAddr]) -> Result<()> {
         );
     }
     ensure!(
+        !plan.has_tunnel(),
+        "--tunnel-classes needs the namespaces of one machine; use `trenza-lab run`"
+    );
+    ensure!(
         plan.cells.is_empty(),
         "the scenario has a shared cell, whose queue cannot span several processes"
     );

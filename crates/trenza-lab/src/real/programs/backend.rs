@@ -16,6 +16,8 @@ use trenza_testbed::Node;
 use super::application::Application;
 use super::config::format_path;
 use super::services::Services;
+use super::tunnel::ConnectorHost;
+use crate::namespace::{Namespace, run_in};
 use crate::plan::NodeTransition;
 use crate::real::system::{ProcessUsage, UsageSample, count_socket_drops, read_machine_time};
 use crate::time::{MILLISECOND, NEVER, Period, SECOND, Time, to_seconds};
@@ -30,6 +32,8 @@ pub struct BackendProgram {
     pub services: Services,
     pub node: Node,
     pub subcommand: &'static str,
+    /// The host of a connector with a tunnel.
+    pub host: Option<ConnectorHost>,
     /// Its UDP port.
     pub port: u16,
     /// The executable until the first upgrade, if it is not the node's own.
@@ -85,6 +89,7 @@ impl BackendProgram {
                 (Some(NodeTransition::Resume), true) => self.node.send_signal(Signal::CONT)?,
                 (Some(NodeTransition::Crash), true) => {
                     self.node.send_signal(Signal::KILL)?;
+                    self.host.iter().try_for_each(ConnectorHost::delete_route)?;
                     (earlier, drain_start) = (self.reap_process(earlier, latest)?, None);
                     writeln!(
                         crash_file,
@@ -144,7 +149,12 @@ impl BackendProgram {
             command = Command::new(program);
             command.args(arguments);
         }
-        let process = self.node.spawn_logged(&mut command)?;
+        let process = run_in(self.get_namespace(), || {
+            self.node.spawn_logged(&mut command)
+        })?;
+        if let Some(host) = &self.host {
+            host.add_route(self.application.clock.now())?;
+        }
         // An operator kills the program itself. If its services ended first, it would pass on their resets.
         std::fs::write(
             self.events_path.with_file_name("pid"),
@@ -152,6 +162,10 @@ impl BackendProgram {
         )?;
         self.node.process = Some(process);
         Ok(())
+    }
+
+    fn get_namespace(&self) -> Option<&Namespace> {
+        self.host.as_ref().map(|host| &host.namespace)
     }
 
     /// Whether the process has ended after a drain. Its counters stay readable until it is reaped.
@@ -202,7 +216,8 @@ impl BackendProgram {
         };
         Ok(Totals {
             usage: earlier.usage + ProcessUsage::read(process.0.id())?,
-            dropped_packets: earlier.dropped_packets + count_socket_drops(&[self.port])?,
+            dropped_packets: earlier.dropped_packets
+                + run_in(self.get_namespace(), || count_socket_drops(&[self.port]))?,
         })
     }
 

@@ -3,15 +3,16 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use toml::{Table, toml};
 use trenza_proto::pki::{Authority, Role};
 use trenza_testbed::Node;
 
-use super::ProgramOptions;
 use super::links::get_link_address;
 use super::services::{Services, list_services};
+use super::{ProgramOptions, tunnel};
 use crate::credentials::{locate_credentials, write_credentials};
 use crate::fleet::{GATEWAY_NAME, draw_secret, get_vehicle_name};
 use crate::plan::{Flow, Plan, Protocol, Route};
@@ -21,7 +22,7 @@ use crate::time::MILLISECOND;
 
 const CONNECTOR_NAME: &str = "connector.test";
 /// By a traffic profile's `priority`.
-const CLASS_NAMES: [&str; 4] = ["realtime", "standard", "video", "bulk"];
+pub const CLASS_NAMES: [&str; 4] = ["realtime", "standard", "video", "bulk"];
 
 pub fn format_service_name(class: FlowClass, protocol: Protocol) -> String {
     format!("{class}-{protocol}")
@@ -61,7 +62,7 @@ impl Installation {
         options: &GatewayOptions,
         services: &Services,
     ) -> Result<Node> {
-        let mut node = self.create_node("gateway", Role::Gateway, GATEWAY_NAME, &None)?;
+        let mut node = self.create_node("gateway", Role::Gateway, GATEWAY_NAME, &[], &None)?;
         fs::write(self.directory.join("ticket-secret"), options.ticket_secret)?;
         let mut config = toml! {
             listen = (options.listen.to_string())
@@ -80,6 +81,12 @@ impl Installation {
             config.insert("xdp_interface".into(), name.into());
         }
         node.merge_config(config)?;
+        if plan.has_tunnel() {
+            node.merge_config(toml! {
+                [tunnel]
+                connectors = (format_addresses(options.connectors))
+            })?;
+        }
         add_services(&mut node, services)?;
         for (name, route) in list_services(plan) {
             if let Route::Connector(_) = route {
@@ -95,13 +102,18 @@ impl Installation {
 
     pub fn configure_connector(
         &self,
+        plan: &Plan,
+        index: usize,
         listen: SocketAddr,
-        site: Option<&str>,
         services: &Services,
     ) -> Result<Node> {
-        let mut node = self.create_node("connector", Role::Connector, CONNECTOR_NAME, &None)?;
+        let mut node =
+            self.create_node("connector", Role::Connector, CONNECTOR_NAME, &[], &None)?;
         node.merge_config(toml! { listen = (listen.to_string()) })?;
-        if let Some(site) = site {
+        if plan.has_tunnel() {
+            node.merge_config(tunnel::build_connector_config())?;
+        }
+        if let Some(site) = plan.find_connector_site(index) {
             node.merge_config(toml! { site = site })?;
         }
         add_services(&mut node, services)?;
@@ -117,8 +129,20 @@ impl Installation {
         forwards: &[(SocketAddr, Flow)],
     ) -> Result<Node> {
         let name = get_vehicle_name(vehicle);
-        let mut node =
-            self.create_node("agent", Role::Vehicle, &name, &self.options.agent_program)?;
+        let uris = Vec::from_iter(
+            plan.has_tunnel()
+                .then(|| tunnel::format_network_uri(vehicle)),
+        );
+        let mut node = self.create_node(
+            "agent",
+            Role::Vehicle,
+            &name,
+            &uris,
+            &self.options.agent_program,
+        )?;
+        if plan.has_tunnel() {
+            node.merge_config(tunnel::build_agent_config(plan, vehicle))?;
+        }
         let links = plan
             .plan_links(vehicle)
             .into_iter()
@@ -154,6 +178,7 @@ impl Installation {
         subcommand: &'static str,
         role: Role,
         name: &str,
+        uris: &[String],
         program: &Option<PathBuf>,
     ) -> Result<Node> {
         let pki_directory = self.directory.join("pki");
@@ -161,7 +186,10 @@ impl Installation {
         let files = locate_credentials(&pki_directory, name);
         // A node that is started again keeps its key.
         if !files.private_key.exists() {
-            let issued = self.authority.issue(role, name, CERTIFICATE_VALIDITY)?;
+            // The start allows for hosts whose clocks are behind.
+            let now = SystemTime::now();
+            let validity = now - CERTIFICATE_VALIDITY..now + CERTIFICATE_VALIDITY;
+            let issued = self.authority.issue_with_uris(role, name, validity, uris)?;
             write_credentials(&files, &self.authority, &issued)?;
         }
         let program = self.options.locate_program(program)?;

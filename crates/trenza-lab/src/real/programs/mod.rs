@@ -12,6 +12,7 @@ mod store;
 mod tcp;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 mod udp;
 mod upload;
 mod vehicle;
@@ -29,6 +30,7 @@ pub(super) use self::services::{ServiceHost, Services, count_connectors};
 pub(super) use self::shard::Shard;
 pub(super) use self::site_network::relay_other_sites;
 pub(super) use self::store::StoreConsumer;
+pub(super) use self::tunnel::{ConnectorHost, enter_run_namespace, get_connector_address};
 pub(super) use self::vehicle::count_descriptors;
 use crate::plan::Plan;
 use crate::scenario::FlowClass;
@@ -43,6 +45,9 @@ pub struct ProgramOptions {
     /// The classes whose services are behind a connector. Without a value, none is.
     #[arg(long, num_args = 0.., value_delimiter = ',', default_value = "monitor,command", value_parser = parse_class, requires = "programs")]
     pub connector_classes: Vec<FlowClass>,
+    /// The classes that go through the IP tunnel instead of a forward or the store. Needs root.
+    #[arg(long, value_delimiter = ',', value_parser = parse_class, requires = "programs")]
+    pub tunnel_classes: Vec<FlowClass>,
     /// How many vehicles of each group are `trenza agent` processes, as every vehicle that crashes
     /// is. The others run the same code inside the load generator.
     #[arg(long, default_value_t = 1, requires = "programs")]
@@ -82,6 +87,7 @@ impl ProgramOptions {
     /// Routes the flows of `plan` through the programs, if they are enabled.
     pub(super) fn apply_to_plan(&self, plan: &mut Plan) {
         plan.connector_classes = self.is_enabled.then(|| self.connector_classes.clone());
+        plan.tunnel_classes.clone_from(&self.tunnel_classes);
     }
 
     /// `replacement` if there is one, or else the run's `trenza` executable.

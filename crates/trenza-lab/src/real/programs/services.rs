@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
+use nix::sys::socket::{setsockopt, sockopt};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
@@ -11,20 +13,28 @@ use trenza::io::{SocketOptions, UdpIo};
 
 use super::application::Application;
 use super::config::format_service_name;
-use super::{tcp, udp};
+use super::{tcp, tunnel, udp};
 use crate::plan::{Plan, Protocol, Route};
 use crate::real::system::count_socket_drops;
 use crate::recording::EventKind;
+use crate::scenario::TrafficProfile;
 
 /// The kernel caps it at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 1 << 16;
+const KEEPALIVE_INTERVAL_S: u32 = 10;
+/// The kernel's maximum, so that an outage ends no connection.
+const KEEPALIVE_COUNT: u32 = 127;
 const UDP_BUFFER_BYTES: usize = 256 << 20;
+
+/// The profile of each flow of one vehicle in each group.
+fn list_profiles(plan: &Plan) -> impl Iterator<Item = &TrafficProfile> {
+    let groups = plan.scenario.vehicle_groups.iter();
+    groups.flat_map(|group| plan.scenario.list_flows(group))
+}
 
 /// The route of each service that the plan's vehicles use, by name.
 pub fn list_services(plan: &Plan) -> BTreeMap<String, Route> {
-    let groups = plan.scenario.vehicle_groups.iter();
-    let profiles = groups.flat_map(|group| plan.scenario.list_flows(group));
-    profiles
+    list_profiles(plan)
         .filter_map(|profile| {
             let route = plan.select_route(profile);
             Some((
@@ -38,7 +48,7 @@ pub fn list_services(plan: &Plan) -> BTreeMap<String, Route> {
 /// The fewest connectors that `plan` needs: one for each site, if any service is behind them.
 pub fn count_connectors(plan: &Plan) -> usize {
     let mut routes = list_services(plan).into_values();
-    match routes.any(|route| matches!(route, Route::Connector(_))) {
+    match plan.has_tunnel() || routes.any(|route| matches!(route, Route::Connector(_))) {
         true => plan.list_sites().len().max(1),
         false => 0,
     }
@@ -53,8 +63,9 @@ pub enum ServiceHost {
 
 /// Running services. They outlive the processes of the gateway or connector in front of them.
 pub struct Services {
-    /// By name.
+    /// Those that a program forwards to, by name.
     pub addresses: BTreeMap<String, (Protocol, SocketAddr)>,
+    udp_ports: Vec<u16>,
     listeners: JoinSet<Result<()>>,
     connections: TaskTracker,
 }
@@ -64,10 +75,17 @@ impl Services {
     pub fn start(application: &'static Application, host: ServiceHost) -> Result<Self> {
         let mut services = Self {
             addresses: BTreeMap::new(),
+            udp_ports: Vec::new(),
             listeners: JoinSet::new(),
             connections: TaskTracker::new(),
         };
-        for (name, route) in list_services(&application.plan) {
+        let plan = &application.plan;
+        // A connector with a tunnel has a loopback device of its own.
+        let ip = match plan.has_tunnel() {
+            true => tunnel::BACKEND_IP,
+            false => Ipv4Addr::LOCALHOST,
+        };
+        for (name, route) in list_services(plan) {
             let (protocol, connected) = match (route, host) {
                 (Route::Direct(protocol), ServiceHost::Gateway(index)) => {
                     (protocol, EventKind::Connected(index))
@@ -77,12 +95,28 @@ impl Services {
                 }
                 _ => continue,
             };
-            let address = match protocol {
-                Protocol::Tcp => services.start_tcp(application, connected),
-                Protocol::Udp => services.start_udp(application),
-            };
+            let address = services.start_service(application, protocol, (ip, 0).into(), connected);
             let address = address.with_context(|| format!("cannot start service {name}"))?;
             services.addresses.insert(name, (protocol, address));
+        }
+        // All connectors route to one backend, which outlives their crashes.
+        if let ServiceHost::Connector(0) = host {
+            let endpoints =
+                list_profiles(plan).filter_map(|profile| match plan.select_route(profile) {
+                    Route::Tunnel(protocol) => {
+                        Some((protocol, tunnel::get_service_address(profile.priority)))
+                    }
+                    _ => None,
+                });
+            for (protocol, address) in endpoints.unique() {
+                (services.start_service(
+                    application,
+                    protocol,
+                    address,
+                    EventKind::ConnectedThroughTunnel,
+                ))
+                .with_context(|| format!("cannot start the {protocol} service at {address}"))?;
+            }
         }
         Ok(services)
     }
@@ -94,11 +128,7 @@ impl Services {
 
     /// The datagrams that the services' sockets dropped at a full buffer.
     pub fn count_drops(&self) -> Result<u64> {
-        let sockets = self
-            .addresses
-            .values()
-            .filter(|(protocol, _)| *protocol == Protocol::Udp);
-        count_socket_drops(&Vec::from_iter(sockets.map(|(_, address)| address.port())))
+        count_socket_drops(&self.udp_ports)
     }
 
     /// Fails if a service has stopped.
@@ -108,13 +138,34 @@ impl Services {
             .map_or(Ok(()), |result| result?)
     }
 
+    fn start_service(
+        &mut self,
+        application: &'static Application,
+        protocol: Protocol,
+        address: SocketAddr,
+        connected: EventKind,
+    ) -> Result<SocketAddr> {
+        match protocol {
+            Protocol::Tcp => self.start_tcp(application, address, connected),
+            Protocol::Udp => self.start_udp(application, address),
+        }
+    }
+
     fn start_tcp(
         &mut self,
         application: &'static Application,
+        address: SocketAddr,
         connected: EventKind,
     ) -> Result<SocketAddr> {
         let socket = TcpSocket::new_v4()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        socket.bind(address)?;
+        if connected == EventKind::ConnectedThroughTunnel {
+            // No program resets the connections of a vehicle that has crashed.
+            socket.set_keepalive(true)?;
+            setsockopt(&socket, sockopt::TcpKeepIdle, &KEEPALIVE_INTERVAL_S)?;
+            setsockopt(&socket, sockopt::TcpKeepInterval, &KEEPALIVE_INTERVAL_S)?;
+            setsockopt(&socket, sockopt::TcpKeepCount, &KEEPALIVE_COUNT)?;
+        }
         let listener: TcpListener = socket.listen(LISTEN_BACKLOG)?;
         let (address, connections) = (listener.local_addr()?, self.connections.clone());
         self.listeners.spawn(async move {
@@ -135,13 +186,18 @@ impl Services {
         Ok(address)
     }
 
-    fn start_udp(&mut self, application: &'static Application) -> Result<SocketAddr> {
+    fn start_udp(
+        &mut self,
+        application: &'static Application,
+        address: SocketAddr,
+    ) -> Result<SocketAddr> {
         let options = SocketOptions {
             buffer_size: UDP_BUFFER_BYTES,
             ..SocketOptions::default()
         };
-        let socket = UdpIo::bind((Ipv4Addr::LOCALHOST, 0).into(), &options)?;
+        let socket = UdpIo::bind(address, &options)?;
         let address = socket.local_address();
+        self.udp_ports.push(address.port());
         self.listeners
             .spawn_blocking(move || udp::receive_frames(application, socket));
         Ok(address)

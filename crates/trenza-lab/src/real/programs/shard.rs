@@ -11,9 +11,11 @@ use trenza_proto::EndpointStats;
 use super::application::Application;
 use super::config::Installation;
 use super::links::{MemoryLink, Outbox, ProcessLinks, add_to_ip};
+use super::tunnel::get_service_address;
 use super::vehicle::{Vehicle, list_flows};
 use crate::fleet::LinkDatagram;
-use crate::plan::{Flow, Plan, Protocol};
+use crate::namespace::{Namespace, run_in};
+use crate::plan::{Flow, Plan, Protocol, Route};
 use crate::real::generator::{Generator, Sockets};
 
 /// Each forward of a shard listens on the next address from this one.
@@ -26,7 +28,8 @@ const BLOCKING_THREAD_COUNT: usize = 2;
 
 enum Links {
     Memory(Vec<Arc<MemoryLink>>),
-    Process(Box<ProcessLinks>),
+    /// With the namespace of its socket.
+    Process(Box<ProcessLinks>, Option<Arc<Namespace>>),
 }
 
 pub struct Shard {
@@ -82,19 +85,29 @@ impl Shard {
         let plan = &application.plan;
         let link_count = plan.get_group(index).links.len();
         let mut gateways = nodes.to_vec();
+        let namespace = plan
+            .has_tunnel()
+            .then(Namespace::create)
+            .transpose()?
+            .map(Arc::new);
         self.links
             .push(if needs_process(plan, index, options.agent_process_count) {
-                let links = ProcessLinks::bind(link_count, nodes)?;
+                let links = run_in(namespace.as_deref(), || {
+                    ProcessLinks::bind(link_count, nodes)
+                })?;
                 gateways = links.list_gateways();
-                Links::Process(Box::new(links))
+                Links::Process(Box::new(links), namespace.clone())
             } else {
                 Links::Memory((0..link_count).map(|_| Arc::default()).collect())
             });
-        let (mut forwards, mut forward_addresses) = (Vec::<(SocketAddr, Flow)>::new(), Vec::new());
+        let (mut forwards, mut destinations) = (Vec::<(SocketAddr, Flow)>::new(), Vec::new());
         for flow in list_flows(plan, index, 0) {
             let shared = (forwards.iter())
                 .find(|(_, other)| !options.forward_per_flow && other.profile == flow.profile);
-            forward_addresses.push(match shared {
+            destinations.push(match shared {
+                _ if matches!(flow.route, Route::Tunnel(_)) => {
+                    get_service_address(flow.profile.priority)
+                }
                 Some((address, _)) => *address,
                 None => {
                     let address = self.allocate_address(&flow)?;
@@ -108,7 +121,8 @@ impl Shard {
             application,
             index,
             agent,
-            forward_addresses,
+            namespace,
+            destinations,
         });
         Ok(())
     }
@@ -130,7 +144,9 @@ impl Shard {
     pub fn count_drops(&self) -> Result<u64> {
         let count_drops = |links: &Links| match links {
             Links::Memory(_) => Ok(0),
-            Links::Process(links) => links.count_drops(),
+            Links::Process(links, namespace) => {
+                run_in(namespace.as_deref(), || links.count_drops())
+            }
         };
         self.links.iter().map(count_drops).sum()
     }
@@ -158,7 +174,7 @@ impl Shard {
                         Arc::clone(&outbox),
                         on_start,
                     )),
-                    Links::Process(_) => tasks.spawn(vehicle.run_processes()),
+                    Links::Process(..) => tasks.spawn(vehicle.run_processes()),
                 };
             }
             self.application.sleep_until(0).await;
@@ -182,7 +198,7 @@ impl Shard {
         let fleet = &mut generator.fleet;
         outbox.drain_datagrams(|(time, datagram)| fleet.send_uplink(time, datagram));
         for (position, links) in self.links.iter_mut().enumerate() {
-            if let Links::Process(links) = links {
+            if let Links::Process(links, _) = links {
                 links.receive_datagrams(|link, datagram| {
                     fleet.send_uplink(
                         clock.now(),
@@ -204,7 +220,7 @@ impl Shard {
         {
             match &mut self.links[position] {
                 Links::Memory(links) => links[link].deliver_datagram(datagram)?,
-                Links::Process(links) => links.deliver_datagram(datagram)?,
+                Links::Process(links, _) => links.deliver_datagram(datagram)?,
             }
         }
         Ok(())

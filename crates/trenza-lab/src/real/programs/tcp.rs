@@ -1,4 +1,4 @@
-//! A flow on forwarded TCP connections.
+//! A flow on TCP connections, through a forward or the tunnel.
 //!
 //! The vehicle connects and writes a header. The payload then goes one way, and the library's
 //! receipts go the other way. No application ends a connection.
@@ -9,15 +9,17 @@ use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use anyhow::{Context, Result};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use trenza::receipt::{RECEIPT_LENGTH, ReceiptDecoder};
 
 use super::application::Application;
-use crate::plan::Flow;
+use crate::namespace::{Namespace, run_in};
+use crate::plan::{Flow, Route};
 use crate::recording::EventKind;
 use crate::time::{MILLISECOND, Time, find_current_or_next};
 use crate::workload::Header;
@@ -39,12 +41,15 @@ struct FlowEnd {
     written_bytes: u64,
 }
 
-/// Carries `flow` through the agent's forward at `address`, and resumes it after each reset.
+/// Carries `flow` from the vehicle's `namespace` to `address`, and resumes it after each reset.
 pub async fn run_client(
     application: &'static Application,
     flow: Flow,
     address: SocketAddr,
+    namespace: Option<Arc<Namespace>>,
 ) -> Result<()> {
+    // The tunnel refuses connections while it is down.
+    let is_tunneled = matches!(flow.route, Route::Tunnel(_));
     let mut end = FlowEnd {
         application,
         flow,
@@ -54,9 +59,10 @@ pub async fn run_client(
     };
     loop {
         let next_dial = application.clock.now() + REDIAL_DELAY;
-        let Err(error) = match TcpStream::connect(address).await {
+        let socket = run_in(namespace.as_deref(), || Ok(TcpSocket::new_v4()?))?;
+        let Err(error) = match socket.connect(address).await {
             Ok(socket) => end.run_at_vehicle(socket).await,
-            Err(error) if error.kind() == ErrorKind::ConnectionReset => Err(error),
+            Err(error) if is_tunneled || error.kind() == ErrorKind::ConnectionReset => Err(error),
             Err(error) => {
                 return Err(error).context(format!("cannot connect to the forward at {address}"));
             }

@@ -1,9 +1,10 @@
-//! Video as datagrams through a UDP forward. Each has a header and a part of one frame.
+//! Video as datagrams through a UDP forward or the tunnel. Each has a header and a part of one frame.
 
 use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use anyhow::Result;
 use mio::unix::SourceFd;
@@ -14,7 +15,8 @@ use tokio::net::UdpSocket;
 use trenza::io::{DatagramIo, ReceiveBatch, UdpIo};
 
 use super::application::Application;
-use crate::plan::{Flow, FlowId};
+use crate::namespace::{Namespace, run_in};
+use crate::plan::{Flow, FlowId, Route};
 use crate::recording::{Event, EventKind};
 use crate::time::{MILLISECOND, Time};
 use crate::workload::Header;
@@ -29,9 +31,22 @@ const RECEIVE_BATCH_SIZE: usize = 64;
 /// Consecutive datagrams of a frame are logged as one read, unless they span this long.
 const MAX_READ_INTERVAL: Time = 50 * MILLISECOND;
 
-/// Sends each frame of `flow` to the agent's forward at `address`, all its datagrams at once.
-pub async fn send_frames(application: &Application, flow: Flow, address: SocketAddr) -> Result<()> {
-    let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+/// Sends each frame of `flow` from the vehicle's `namespace` to `address`, all its datagrams at once.
+pub async fn send_frames(
+    application: &Application,
+    flow: Flow,
+    address: SocketAddr,
+    namespace: Option<Arc<Namespace>>,
+) -> Result<()> {
+    let ip = match flow.route {
+        Route::Tunnel(_) => Ipv4Addr::UNSPECIFIED,
+        _ => Ipv4Addr::LOCALHOST,
+    };
+    let socket = run_in(namespace.as_deref(), || {
+        Ok(std::net::UdpSocket::bind((ip, 0))?)
+    })?;
+    socket.set_nonblocking(true)?;
+    let socket = UdpSocket::from_std(socket)?;
     setsockopt(&socket, sockopt::UdpGsoSegment, &(DATAGRAM_BYTES as i32))?;
     let mut offset = 0;
     loop {

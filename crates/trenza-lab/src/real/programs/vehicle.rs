@@ -14,10 +14,13 @@ use trenza_testbed::Node;
 use super::application::Application;
 use super::links::{MemoryLink, Outbox, get_link_address};
 use super::{tcp, udp, upload};
+use crate::namespace::{Namespace, run_in};
 use crate::plan::{Flow, LinkPlan, Plan, Protocol};
 
 /// An agent's links, control socket, interface monitor and files.
 const AGENT_DESCRIPTOR_COUNT: usize = 20;
+/// Its namespace, its device, and the sockets and runtime that keep its routes.
+const TUNNEL_DESCRIPTOR_COUNT: usize = 12;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The flows of `vehicle` during one of its uptimes.
@@ -33,7 +36,9 @@ pub fn list_flows(plan: &Plan, vehicle: usize, uptime: usize) -> Vec<Flow> {
 /// connection, the listeners and its agent's own.
 pub fn count_descriptors(plan: &Plan, vehicle: usize, forward_per_flow: bool) -> usize {
     let flow_count = plan.scenario.list_flows(plan.get_group(vehicle)).len();
-    AGENT_DESCRIPTOR_COUNT + (2 + usize::from(forward_per_flow)) * flow_count
+    AGENT_DESCRIPTOR_COUNT
+        + usize::from(plan.has_tunnel()) * TUNNEL_DESCRIPTOR_COUNT
+        + (2 + usize::from(forward_per_flow)) * flow_count
 }
 
 pub struct Vehicle {
@@ -41,8 +46,10 @@ pub struct Vehicle {
     /// Its index in the plan.
     pub index: usize,
     pub agent: Node,
-    /// The forward of each flow.
-    pub forward_addresses: Vec<SocketAddr>,
+    /// Where the agent and the applications run, if the run has a tunnel.
+    pub namespace: Option<Arc<Namespace>>,
+    /// The forward of each flow, or its service behind the tunnel.
+    pub destinations: Vec<SocketAddr>,
 }
 
 impl Vehicle {
@@ -55,10 +62,10 @@ impl Vehicle {
             .enumerate()
         {
             application.sleep_until(uptime.start).await;
-            self.agent.process = Some(
+            self.agent.process = Some(run_in(self.namespace.as_deref(), || {
                 self.agent
-                    .spawn_logged(&mut self.agent.create_command("agent"))?,
-            );
+                    .spawn_logged(&mut self.agent.create_command("agent"))
+            })?);
             while !is_running(&self.agent.state_directory()).await {
                 self.agent.ensure_running()?;
                 tokio::time::sleep(START_POLL_INTERVAL).await;
@@ -105,7 +112,9 @@ impl Vehicle {
         let links = links.into_iter().zip(plan.plan_links(self.index));
         let sources = links.enumerate().map(create_source).collect();
         application.sleep_until(uptime.start).await;
-        on_start(start_agent(self.agent.config_path(), sources)?);
+        on_start(run_in(self.namespace.as_deref(), || {
+            start_agent(self.agent.config_path(), sources)
+        })?);
         wait_for_error(&mut self.start_flows(0)).await
     }
 
@@ -114,11 +123,16 @@ impl Vehicle {
         let mut tasks = JoinSet::new();
         for (flow, &address) in list_flows(&application.plan, self.index, uptime)
             .into_iter()
-            .zip(&self.forward_addresses)
+            .zip(&self.destinations)
         {
+            let namespace = self.namespace.clone();
             match flow.route.protocol() {
-                Some(Protocol::Tcp) => tasks.spawn(tcp::run_client(application, flow, address)),
-                Some(Protocol::Udp) => tasks.spawn(udp::send_frames(application, flow, address)),
+                Some(Protocol::Tcp) => {
+                    tasks.spawn(tcp::run_client(application, flow, address, namespace))
+                }
+                Some(Protocol::Udp) => {
+                    tasks.spawn(udp::send_frames(application, flow, address, namespace))
+                }
                 None => tasks.spawn(upload::upload_files(
                     application,
                     flow,
