@@ -12,7 +12,7 @@ use crate::options::{FlowPattern, Protocol};
 
 /// TCP segments outlast an outage, but not TCP's maximum segment lifetime of two minutes.
 const TCP_EXPIRY: Expiry = Expiry {
-    deadline: Duration::from_secs(110),
+    deadline: Duration::from_secs(100),
     max_extension: Duration::ZERO,
 };
 /// The default of UDP forwards.

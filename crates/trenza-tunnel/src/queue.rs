@@ -20,6 +20,8 @@ use crate::options::MTU;
 use crate::packet::{OwnedPacket, Packet};
 use crate::wire::StreamInfo;
 
+/// An older packet does not continue on another stream.
+pub(crate) const MAX_LAST_PACKET_AGE: Duration = Duration::from_secs(5);
 /// A flow with fewer bytes in the tunnel gets no congestion signal, since it could not slow down.
 const MIN_SIGNAL_BYTES: usize = 4 * MTU as usize;
 /// The limit of a shared stream. The budget of the resumable streams limits the others.
@@ -189,8 +191,9 @@ impl<S: DatagramStream> Queue<S> {
     }
 
     /// Resets the stream, and returns the packet with which its TCP flow can continue on another.
-    pub fn into_last_packet(self) -> Option<OwnedPacket> {
-        Some(self.last_packet?.packet)
+    pub fn into_last_packet(self, now: Instant) -> Option<OwnedPacket> {
+        let last = self.last_packet?;
+        (last.is_reset || now - last.write_time <= MAX_LAST_PACKET_AGE).then_some(last.packet)
     }
 
     fn get_info(&self, path: &PathState) -> StreamInfo {

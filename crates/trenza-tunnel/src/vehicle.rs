@@ -2,6 +2,7 @@
 
 mod filter;
 mod pool;
+mod repeats;
 mod uplink;
 
 use std::sync::Arc;

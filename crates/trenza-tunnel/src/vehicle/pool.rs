@@ -195,6 +195,20 @@ impl<O: StreamOpener> Pool<O> {
         }
     }
 
+    /// Whether `flow` may have unconfirmed packets, which is unknown while it has to share a stream.
+    pub fn may_hold_packets(&self, flow: &FlowKey) -> bool {
+        match self
+            .flows
+            .get(flow)
+            .and_then(|number| self.entries.get(number))
+        {
+            Some(entry) => entry.queue.held_bytes() > 0,
+            None => {
+                !(Class::ALL.iter()).all(|class| self.has_dedicated_capacity((*class, flow.kind())))
+            }
+        }
+    }
+
     /// When the hub last confirmed anything.
     pub fn get_progress_time(&self) -> Instant {
         let times = self.paths.iter().map(|path| path.progress_time);
@@ -210,7 +224,7 @@ impl<O: StreamOpener> Pool<O> {
     }
 
     /// Resets the stream, and returns the last packet of its TCP flow if that is unconfirmed.
-    pub fn remove_stream(&mut self, number: u64) -> Option<OwnedPacket> {
+    pub fn remove_stream(&mut self, now: Instant, number: u64) -> Option<OwnedPacket> {
         let entry = self.entries.remove(&number)?;
         let group = self.groups.get_mut(&(entry.queue.class, entry.kind))?;
         group.dedicated_count -= usize::from(entry.queue.is_dedicated);
@@ -221,12 +235,12 @@ impl<O: StreamOpener> Pool<O> {
         if let Some(owner) = entry.owner {
             self.unbind_flow(&owner.flow, number);
         }
-        entry.queue.into_last_packet()
+        entry.queue.into_last_packet(now)
     }
 
     /// Resets the dedicated streams that hold packets, and returns the last packets of their TCP flows.
-    pub fn remove_waiting_streams(&mut self) -> Vec<OwnedPacket> {
-        self.remove_streams(|queue, _| queue.is_dedicated && queue.held_bytes() > 0)
+    pub fn remove_waiting_streams(&mut self, now: Instant) -> Vec<OwnedPacket> {
+        self.remove_streams(now, |queue, _| queue.is_dedicated && queue.held_bytes() > 0)
     }
 
     /// Measures the queues, and ends idle flows and streams. Returns the RSTs that need another stream.
@@ -259,10 +273,10 @@ impl<O: StreamOpener> Pool<O> {
             self.release_stream(now, number);
         }
         for number in idle_streams {
-            self.remove_stream(number);
+            self.remove_stream(now, number);
         }
         self.open_default_streams(now, context);
-        self.remove_streams(|queue, path| queue.is_reset_overdue(now, path))
+        self.remove_streams(now, |queue, path| queue.is_reset_overdue(now, path))
     }
 
     pub fn add_stats(&self, stats: &mut Stats) {
@@ -287,13 +301,14 @@ impl<O: StreamOpener> Pool<O> {
 
     fn remove_streams(
         &mut self,
+        now: Instant,
         matches: impl Fn(&Queue<O::Stream>, &PathState) -> bool,
     ) -> Vec<OwnedPacket> {
         let numbers = Vec::from_iter(self.entries.iter().filter_map(|(number, entry)| {
             matches(&entry.queue, &self.paths[entry.queue.class.index()]).then_some(*number)
         }));
         (numbers.into_iter())
-            .filter_map(|number| self.remove_stream(number))
+            .filter_map(|number| self.remove_stream(now, number))
             .collect()
     }
 

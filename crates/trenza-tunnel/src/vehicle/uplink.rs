@@ -3,15 +3,16 @@
 //! Invariant: the vehicle leaves a hub only for one that has confirmed a probe while the first confirmed
 //! nothing, or because the list of hubs has changed. The vehicle's own outage thus changes nothing.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use trenza_proto::{Class, Instant};
 
 use super::pool::{Context, Pool};
+use super::repeats::Repeats;
 use crate::counters::DropReason;
 use crate::edge::Edge;
-use crate::flow::{Direction, FlowKey};
+use crate::flow::Direction;
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::MAX_HUB_COUNT;
 use crate::packet::icmp::Refusal;
@@ -25,12 +26,10 @@ const MAX_WAITING_BYTES: usize = 256 << 10;
 const DOWN_TIMEOUT: Duration = Duration::from_secs(15);
 /// A hub is overdue after this and one RTT without a confirmation. It has as long again from another's answer.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(200);
+/// An ACK is overdue after this and two RTTs. It covers the delayed ACKs of common systems.
+const ANSWER_MARGIN: Duration = Duration::from_millis(400);
 /// While no hub answers, the probes are repeated before they expire.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
-const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// How long after a change of hubs the backend may take to route its answers to the new one.
-const REPEAT_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_REPEAT_COUNT: usize = 256;
 
 /// How fresh a vehicle's `Realtime` flows are.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -61,10 +60,7 @@ pub(super) struct Uplink<O: StreamOpener> {
     waiting: VecDeque<OwnedPacket>,
     waiting_bytes: usize,
     failure_time: Option<Instant>,
-    /// The last segments of the TCP flows that have had no answer since the last change of hubs. Repeating
-    /// them draws an ACK as soon as one can arrive, instead of at the sender's backed-off timeout.
-    repeats: HashMap<FlowKey, (OwnedPacket, Instant)>,
-    repeat_time: Instant,
+    repeats: Repeats,
     change_count: u64,
 }
 
@@ -79,8 +75,7 @@ impl<O: StreamOpener> Uplink<O> {
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             failure_time: None,
-            repeats: HashMap::new(),
-            repeat_time: Instant::ZERO,
+            repeats: Repeats::default(),
             change_count: 0,
         }
     }
@@ -97,7 +92,8 @@ impl<O: StreamOpener> Uplink<O> {
         let removed = (previous.iter_mut()).find(|pool| Some(pool.hub) == self.active_hub);
         let first = hubs.first().copied();
         if let Some(pool) = removed {
-            self.add_repeats(now, pool.remove_waiting_streams());
+            self.repeats
+                .record_losses(now, pool.remove_waiting_streams(now));
             self.change_hub(first);
         } else if first != previous_first && first != self.active_hub {
             // A hub that is overdue may have lost its rank for that reason.
@@ -130,8 +126,16 @@ impl<O: StreamOpener> Uplink<O> {
         if is_opening && self.active_hub.is_some() && !self.is_up(now) {
             return edge.refuse_packet(now, &packet, Refusal::Unreachable, device);
         }
-        if packet.headers.get_tcp().is_some_and(|tcp| tcp.is_reset) {
-            self.repeats.remove(&packet.get_flow(Direction::Uplink));
+        let is_segment = packet.headers.payload_length > 0 && packet.count_segments() == 1;
+        match packet.headers.get_tcp() {
+            Some(tcp) if tcp.is_reset => self
+                .repeats
+                .remove_flow(&packet.get_flow(Direction::Uplink)),
+            Some(_) if is_segment && self.pools.len() > 1 => {
+                self.repeats
+                    .record_segment(now, &packet, now + ANSWER_MARGIN + 2 * self.rtt);
+            }
+            _ => {}
         }
         let Some(packet) = self.try_send(now, packet) else {
             if self.waiting.is_empty() {
@@ -154,9 +158,8 @@ impl<O: StreamOpener> Uplink<O> {
     }
 
     pub fn record_inbound(&mut self, now: Instant, key: StreamKey, packet: &Packet) {
-        if !self.repeats.is_empty() {
-            self.repeats.remove(&packet.get_flow(Direction::Downlink));
-        }
+        self.repeats
+            .remove_flow(&packet.get_flow(Direction::Downlink));
         if let Some(pool) = self.pools.iter_mut().find(|pool| pool.hub == key.hub) {
             pool.record_inbound(now, &mut self.context, key.number, packet);
         }
@@ -164,8 +167,8 @@ impl<O: StreamOpener> Uplink<O> {
 
     pub fn remove_stream(&mut self, now: Instant, key: StreamKey) {
         let pool = self.pools.iter_mut().find(|pool| pool.hub == key.hub);
-        let last_packet = pool.and_then(|pool| pool.remove_stream(key.number));
-        self.add_repeats(now, last_packet);
+        let last_packet = pool.and_then(|pool| pool.remove_stream(now, key.number));
+        self.repeats.record_losses(now, last_packet);
     }
 
     pub fn handle_timeout(&mut self, now: Instant, edge: &Edge, device: &mut impl PacketWriter) {
@@ -261,39 +264,23 @@ impl<O: StreamOpener> Uplink<O> {
     /// Discards what waits for the active hub, which would arrive out of order if that returned.
     fn abandon_active_hub(&mut self, now: Instant) {
         if let Some(index) = self.find_active_index() {
-            let packets = self.pools[index].remove_waiting_streams();
-            self.add_repeats(now, packets);
+            let packets = self.pools[index].remove_waiting_streams(now);
+            self.repeats.record_losses(now, packets);
         }
     }
 
     fn change_hub(&mut self, hub: Option<HubId>) {
         self.change_count += u64::from(self.active_hub.is_some() && hub.is_some());
-        (self.active_hub, self.suspicion, self.repeat_time) = (hub, None, Instant::ZERO);
-    }
-
-    fn add_repeats(&mut self, now: Instant, packets: impl IntoIterator<Item = OwnedPacket>) {
-        for mut packet in packets {
-            let flow = packet.as_packet().get_flow(Direction::Uplink);
-            if self.repeats.len() < MAX_REPEAT_COUNT {
-                // A repetition that fails again must not extend its own lifetime.
-                let end_time = now + REPEAT_TIMEOUT;
-                self.repeats.entry(flow).or_insert((packet, end_time));
-            }
-        }
+        (self.active_hub, self.suspicion) = (hub, None);
     }
 
     fn send_repeats(&mut self, now: Instant) {
-        if now < self.repeat_time || self.suspicion.is_some() {
-            return;
-        }
-        self.repeat_time = now + REPEAT_INTERVAL;
-        let mut repeats = std::mem::take(&mut self.repeats);
-        repeats.retain(|_, (packet, end_time)| {
-            let packet = packet.as_packet();
-            // Nothing answers a RST.
-            let is_reset = packet.headers.get_tcp().is_some_and(|tcp| tcp.is_reset);
-            now < *end_time && (self.try_send(now, packet).is_some() || !is_reset)
+        let mut pool = self.find_active_index().map(|index| &mut self.pools[index]);
+        self.repeats.send_due(now, |packet| {
+            pool.as_mut().is_some_and(|pool| {
+                !pool.may_hold_packets(&packet.get_flow(Direction::Uplink))
+                    && pool.send_packet(now, &mut self.context, packet).is_none()
+            })
         });
-        self.repeats = repeats;
     }
 }

@@ -19,8 +19,13 @@ fn wait_seconds(testbed: &mut Testbed, count: u64) {
 fn start_outage(testbed: &mut Testbed, is_uplink: bool) -> Ends {
     let ends = list_hosts()[0].uplink(5000, FEED_PORT);
     testbed.send_packet(true, &ends.build_segment(0, b"hello"));
+    testbed.run_for(milliseconds(250), |_| {});
+    testbed.send_packet(false, &ends.reverse().build_segment(1, b""));
     wait_seconds(testbed, 1);
-    assert_eq!(testbed.take_packets(true).len(), 1);
+    assert_eq!(
+        [true, false].map(|side| testbed.take_packets(side).len()),
+        [1, 1]
+    );
     testbed.set_outage(true);
     if is_uplink { ends } else { ends.reverse() }
 }
@@ -168,5 +173,32 @@ fn a_silent_hub_is_left_within_the_recovery_bound() {
         testbed.hubs[2].device.take_packets();
         wait_seconds(testbed, 1);
         assert!(testbed.hubs[2].device.take_packets().is_empty());
+    }
+}
+
+#[test]
+fn an_unanswered_segment_is_repeated_only_if_its_answer_may_have_gone_to_another_hub() {
+    for (hub_count, is_answered, is_repeated) in
+        [(2, false, true), (2, true, false), (1, false, false)]
+    {
+        let (testbed, ends) = (
+            &mut start_testbed(hub_count, 0),
+            list_hosts()[0].uplink(5000, 80),
+        );
+        testbed.send_packet(true, &ends.build_segment(0, b"sample"));
+        testbed.run_for(milliseconds(250), |_| {});
+        assert_eq!(testbed.take_packets(true).len(), 1);
+        if is_answered {
+            testbed.send_packet(false, &ends.reverse().build_segment(1, b""));
+        }
+        for _ in 0..12 {
+            wait_seconds(testbed, 1);
+            assert_eq!(
+                (1..=4).contains(&testbed.take_packets(true).len()),
+                is_repeated
+            );
+        }
+        wait_seconds(testbed, 10);
+        assert!(testbed.take_packets(true).is_empty());
     }
 }
