@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
+use trenza_emulator::RebindMode;
 use trenza_proto::{Class, ConnectionEvent, ConnectionHandle, DialId, Event};
 
-use crate::network::{Network, milliseconds};
+use crate::feed::{Feed, run_feeds};
+use crate::network::{Network, Setup, build_link, milliseconds};
 use crate::standby::build_cluster;
 
 /// An application that keeps one movable connection and the standby connection.
@@ -261,5 +263,29 @@ fn placement_converges_after_random_crashes() {
             let context = format!("seed {seed}: {sites:?}, {live:?}, {placements:?}");
             assert_eq!(vehicle.find_nodes(), Some(expected), "{context}");
         }
+    }
+}
+
+/// After a site's loss, all of a fleet's connections are dialled at once, so some handshakes meet a rebinding.
+#[test]
+fn rebinding_during_a_handshake_on_the_only_link_does_not_wait_for_its_timeout() {
+    for (class, delay_ms) in [Class::Realtime, Class::Standard]
+        .into_iter()
+        .flat_map(|class| [45, 70].map(|ms| (class, ms)))
+    {
+        let mut network = Setup::new([build_link(10_000, 60, 0.0)], 1, 1).start();
+        let pair = network.connect(Class::Realtime);
+        let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+        run_feeds(&mut network, &mut feeds, Duration::from_secs(2));
+        let dial = network.client.connect(network.instant(), class);
+        run_feeds(&mut network, &mut feeds, milliseconds(delay_ms));
+        network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+        run_feeds(&mut network, &mut feeds, milliseconds(1180));
+        let is_result =
+            |event: &Event| matches!(event, Event::Connected { dial: id, .. } if *id == dial);
+        assert!(
+            network.client_events.iter().any(is_result),
+            "{class:?} after {delay_ms} ms"
+        );
     }
 }

@@ -28,7 +28,23 @@ const LATER_GATEWAY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A refusal may end within an application's dial, as when a draining gateway restarts.
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// `None` until `gateway` has reported the public address of the link on `route`.
+pub(super) fn find_address_epoch(core: &Core, gateway: PeerId, route: FourTuple) -> Option<u8> {
+    let links = &core.context.links;
+    let link = links.get(links.find(gateway, route)?)?;
+    Some(link.observed_address.epoch()).filter(|epoch| *epoch != 0)
+}
+
 impl Attempt {
+    /// Whether a NAT has changed the link's address since the start. An answered handshake cannot follow
+    /// that change (RFC 9000 section 9), so its route needs another attempt.
+    pub(super) fn is_rebound(&self, core: &Core) -> bool {
+        let handshake = (core.connections.get(self.handle)).and_then(Connection::handshake);
+        let epochs = (self.address_epoch).zip(find_address_epoch(core, self.gateway, self.route));
+        epochs.is_some_and(|(first, current)| first != current)
+            && handshake.is_some_and(|handshake| handshake.last_progress().is_some())
+    }
+
     /// Whether the link has worked since `start_time`, and its gateway has reported no overload.
     fn had_working_link(&self, core: &Core) -> bool {
         let links = &core.context.links;

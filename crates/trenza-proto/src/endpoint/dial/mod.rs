@@ -41,6 +41,8 @@ struct Attempt {
     gateway: PeerId,
     route: FourTuple,
     follows_echo: bool,
+    /// That of the link's public address at the start, if the gateway had reported one.
+    address_epoch: Option<u8>,
     start_time: Instant,
 }
 
@@ -253,6 +255,7 @@ impl Dial {
         self.class != Class::Realtime
             && self.attempts.iter().any(|attempt| {
                 core.context.now < attempt.start_time + QUEUE_TIMEOUT
+                    && !attempt.is_rebound(core)
                     && links
                         .find(attempt.gateway, attempt.route)
                         .and_then(|link| links.get(link))

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::attempt::find_address_epoch;
 use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY, Targets};
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
@@ -182,6 +183,7 @@ impl Client {
                 gateway,
                 route,
                 follows_echo: echo_rtt.is_some(),
+                address_epoch: find_address_epoch(core, gateway, route),
                 start_time: core.context.now,
             }),
             Err(error) => self.reject_gateway(core, position, gateway, error),
@@ -260,10 +262,11 @@ impl Client {
                 Some((stage, self.find_route(links, gateway, interface)?))
             })
             .filter(|(_, route)| {
-                !dial
-                    .attempts
-                    .iter()
-                    .any(|attempt| attempt.gateway == gateway && attempt.route == *route)
+                !dial.attempts.iter().any(|attempt| {
+                    attempt.gateway == gateway
+                        && attempt.route == *route
+                        && !attempt.is_rebound(core)
+                })
             })
             .filter(|(_, route)| !self.is_route_under_test(core, dial, *route))
             .collect();
