@@ -30,7 +30,13 @@ The connector needs no rule, since gateways are not in `vehicle_networks`. Its r
   Between a flush and its repair, a second `unreachable` route in the main table refuses, unless a gateway might need that prefix.
 - A multi-queue TUN device accepts a second process's queues without an error, and gives it half of the flows. An abstract socket with the device's name is therefore the lock.
 
-# Networks in certificates
+## A stall that was the test's own
+
+With a failed connector, TCP towards the vehicle stalled for 3.04 s in 5 of 8 runs, while a call on the same path lost nothing. The first guess was the sum of TCP's first four timeouts, which is also 3 s.
+A capture showed that the backend got SACKs and never retransmitted. Removing the connector's port had changed the address of the backend's bridge and emptied its neighbour table, so one segment waited for three
+ARP requests, and Linux retransmits nothing that is still in its own queues. With a fixed bridge address, the longest gap in 16 runs of each connector's loss was 368 ms.
+
+## Networks in certificates
 
 RFC 3779's address extension was the first choice. It was not tried, because that RFC requires each issuer to hold the addresses too, and existing authorities have no such extension.
 A URI as a subject alternative name is accepted by every earlier release, is shown by `openssl x509 -text`, and can be issued by any authority.

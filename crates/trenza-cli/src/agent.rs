@@ -21,7 +21,7 @@ use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkSta
 use trenza_upload::Spool;
 use trenza_wire::protocol::AGENT_STOP_REASON;
 use trenza_wire::status::{
-    AgentLinkStatus, AgentStatus, ConnectedGateway, LinkState, LinkStatus, Status,
+    AgentLinkStatus, AgentStatus, ConnectedGateway, LinkState, LinkStatus, Status, TunnelStatus,
 };
 use trenza_wire::upload::Manifest;
 
@@ -179,6 +179,11 @@ impl Agent {
         }
     }
 
+    fn get_tunnel_status(&self) -> Option<TunnelStatus> {
+        (self.tunnel.as_ref().map(Tunnel::get_status))
+            .or_else(|| self.tunnel_failure.as_ref().map(StartFailure::describe))
+    }
+
     fn describe_links(&self, link_stats: &[LinkStats]) -> Vec<AgentLinkStatus> {
         let interfaces = self.endpoint.interfaces().into_iter();
         let links = interfaces.zip(&self.config.links).enumerate();
@@ -224,8 +229,7 @@ impl StatusSource for Agent {
             gateways: ConnectedGateway::list_from_links(&link_stats),
             usage: self.reporter.get_usage(),
             forwards: self.forwards.iter().map(|f| f.get_status()).collect(),
-            tunnel: (self.tunnel.as_ref().map(Tunnel::get_status))
-                .or_else(|| self.tunnel_failure.as_ref().map(StartFailure::describe)),
+            tunnel: self.get_tunnel_status(),
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
             uploads: self.uploads.get_status(),
             spool: self.spool.as_ref().map(Spool::get_status),

@@ -1,5 +1,6 @@
 //! The tunnel's device and routes on an agent's or a connector's host, and `trenza tunnel`.
 
+mod claim_warnings;
 mod status;
 
 use std::net::SocketAddr;
@@ -15,7 +16,8 @@ use trenza_pki::NetworkClaim;
 use trenza_tunnel::IpNet;
 use trenza_tunnel::host::{self, Host, HostOptions, RoutingPolicy, Uplink};
 
-pub use self::status::{StartFailure, describe_tunnel};
+pub use self::claim_warnings::ClaimWarnings;
+pub use self::status::{StartFailure, describe_fault, describe_tunnel};
 use crate::config::{
     AgentConfig, AgentTunnel, AnyConfig, ConfigArgument, ConnectorTunnel, HostPort,
 };

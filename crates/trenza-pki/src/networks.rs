@@ -108,12 +108,11 @@ pub(crate) fn read_networks(certificate: &X509Certificate<'_>) -> Result<Vec<IpN
 
 /// A certificate's claim to networks.
 ///
-/// Of two claims to an address, the greater one gets it: that whose validity begins later. The certificates'
-/// bytes break a tie, so that every connector decides alike.
+/// Of two claims to an address, the greater one gets it: that whose validity begins later. The names
+/// break a tie, so that every connector decides alike.
 #[derive(Clone, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub struct NetworkClaim {
     not_before: UnixTime,
-    certificate: Vec<u8>,
     name: String,
     networks: Vec<IpNet>,
 }
@@ -127,10 +126,14 @@ impl NetworkClaim {
             X509Certificate::from_der(certificate).or(Err(NetworkError::Malformed))?;
         Ok(Self {
             not_before: identity.find_not_before(),
-            certificate: certificate.to_vec(),
             name: identity.name().to_owned(),
             networks: read_networks(&parsed)?,
         })
+    }
+
+    /// When the certificate's validity begins.
+    pub fn not_before(&self) -> UnixTime {
+        self.not_before
     }
 
     /// The vehicle's name.

@@ -18,7 +18,7 @@ use trenza_wire::protocol::Refusal;
 use trenza_wire::status::TunnelStatus;
 
 use crate::config::ConnectorTunnel;
-use crate::routing::{describe_tunnel, start_connector_host};
+use crate::routing::{ClaimWarnings, describe_tunnel, start_connector_host};
 
 /// How often the certificates of absent vehicles are checked for their expiry.
 const CHECK_INTERVAL: Duration = Duration::from_secs(600);
@@ -28,6 +28,7 @@ pub struct Tunnel {
     pub data_path: HubTunnel,
     /// The certificates behind the data path's claims.
     identities: Mutex<HashMap<Arc<str>, PeerIdentity>>,
+    claim_warnings: ClaimWarnings,
 }
 
 impl Tunnel {
@@ -38,23 +39,28 @@ impl Tunnel {
             host,
             data_path: HubTunnel::start(config.options.clone(), queues)?,
             identities: Mutex::default(),
+            claim_warnings: ClaimWarnings::new(config.options.vehicle_networks.clone()),
         }))
     }
 
     pub fn get_status(&self) -> TunnelStatus {
-        describe_tunnel(&self.host, self.data_path.get_stats(), true)
+        let mut status = describe_tunnel(&self.host, self.data_path.get_stats(), true);
+        status.warnings.extend(self.claim_warnings.list_warnings());
+        status
     }
 
     /// Takes the networks of a verified certificate. Each attachment brings one, so a renewal applies
     /// to the open streams too.
     pub fn record_certificate(&self, identity: &PeerIdentity) -> Result<()> {
+        let certificate = NetworkClaim::from_identity(identity)?;
         let claim = Claim {
-            name: identity.name().into(),
-            networks: NetworkClaim::from_identity(identity)?.networks().to_vec(),
-            issue_time: identity.find_not_before().as_secs(),
+            name: certificate.name().into(),
+            networks: certificate.networks().to_vec(),
+            issue_time: certificate.not_before().as_secs(),
         };
         let (name, mut identities) = (Arc::clone(&claim.name), self.identities.lock().unwrap());
         if self.data_path.record_claim(claim) {
+            self.claim_warnings.record_claim(&certificate);
             identities.insert(name, identity.clone());
         }
         Ok(())
@@ -110,6 +116,7 @@ impl Tunnel {
                 && self.data_path.remove_claim(&name)
             {
                 identities.remove(&name);
+                self.claim_warnings.remove_vehicle(&name);
             }
         }
     }

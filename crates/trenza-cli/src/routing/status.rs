@@ -1,5 +1,7 @@
 //! The status of a tunnel, whether or not it has started.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use tracing::error;
 use trenza_tunnel::host::Host;
@@ -7,6 +9,9 @@ use trenza_tunnel::{Stats, Traffic};
 use trenza_wire::status::{PacketTotals, TunnelStatus};
 
 use crate::config::InterfaceName;
+
+/// How long a new agent may lack a session before the fleet view shows it.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Why a configured tunnel has not started.
 pub struct StartFailure {
@@ -39,6 +44,13 @@ impl StartFailure {
             ..TunnelStatus::default()
         }
     }
+}
+
+/// What the fleet view shows of an agent's tunnel that carries nothing, even if it has no `realtime` flow.
+pub fn describe_fault(status: TunnelStatus, uptime: Duration) -> Option<String> {
+    let lacks_session = status.peer_count == 0 && uptime >= SESSION_TIMEOUT;
+    let fault = (status.error).or_else(|| lacks_session.then(|| "no connector answers".into()))?;
+    Some(format!("tunnel: {fault}"))
 }
 
 /// `has_session` is always true on a connector.

@@ -15,6 +15,7 @@ use super::feed_history::FeedHistory;
 use super::usage::UsageMeter;
 use crate::agent::Agent;
 use crate::config::{ClassName, LinkConfig};
+use crate::routing::describe_fault;
 
 /// The time constant of the links' average rates.
 const RATE_PERIOD: Duration = Duration::from_secs(2);
@@ -169,6 +170,8 @@ impl Monitor {
         feed.resumption = self.history.update_resumption(uptime, &feed);
         let mut warnings = self.describe_drops(now, agent);
         warnings.extend(feeds.into_iter().filter_map(|feed| feed.warning));
+        warnings
+            .extend((agent.get_tunnel_status()).and_then(|status| describe_fault(status, uptime)));
         warnings.extend(
             agent
                 .endpoint

@@ -96,6 +96,23 @@ fn connections_and_a_call_survive_the_loss_of_a_gateway() {
 
 #[test]
 #[ignore = "needs root"]
+fn connections_and_a_call_survive_the_loss_of_a_connector() {
+    assert_recovery(2, |network, index| {
+        network.route_to_hub(index);
+        std::thread::sleep(RECOVERY_BOUND / 2);
+        network
+            .backend
+            .run(&format!("ip link set port{} nomaster", index + 1));
+        network.hubs[index]
+            .connector
+            .send_signal(Signal::KILL)
+            .unwrap();
+        network.route_to_hub(1 - index);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
 fn connections_survive_restarts_of_the_agent_and_of_the_only_connector() {
     let mut network = Network::start_small(create_rules());
     let streams = connect_streams(&network);

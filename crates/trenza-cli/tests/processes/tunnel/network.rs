@@ -187,8 +187,11 @@ impl Network {
             )
         };
         let (internet, backend) = (create_host(), create_host());
+        // A bridge without an address of its own changes it with its ports, and forgets its neighbours. A segment
+        // then waits 3 s for a failed hub's ARP reply, and TCP retransmits nothing that is still in its host.
         backend.run(
-            "ip link add lan up type bridge; ip address add 10.20.0.5/24 dev lan; ip address add fd00:20::5/64 dev lan
+            "ip link add lan up address 02:00:00:00:00:05 type bridge
+            ip address add 10.20.0.5/24 dev lan; ip address add fd00:20::5/64 dev lan
             ip address add 10.200.0.5/32 dev lo",
         );
         let join_backend = |host: &Host, number: usize| {

@@ -164,6 +164,29 @@ fn status_metrics_and_the_feeds_age_cover_the_tunnel() {
 
 #[test]
 #[ignore = "needs root"]
+fn the_backend_names_a_vehicle_whose_tunnel_carries_nothing() {
+    let mut network = Network::new(1, 1, 1, Table::new());
+    network.run_cert("issue --role vehicle --name vehicle-0 --renew --network 10.128.0.0/28");
+    network.internet.start_node(&mut network.gateways[0]);
+    network.vehicles[0].start_agent();
+    let get_fleet = || get_status(&network.gateways[0])["vehicles"].to_string();
+    wait_until("the fault in the fleet view", || {
+        get_fleet().contains("tunnel: no connector answers")
+    });
+    let hub = &mut network.hubs[0];
+    hub.host.start_node(&mut hub.connector);
+    let get_warnings = || get_tunnel_status(&network.hubs[0].connector)["warnings"].to_string();
+    wait_until("the connector's warning", || {
+        get_warnings().contains("10.128.0.0/28")
+    });
+    wait_until("the fault's end", || !get_fleet().contains("tunnel:"));
+    network.run_cert("issue --role vehicle --name vehicle-0 --renew --network 10.64.0.16/28");
+    wait_until("the first ping", || network.device().can_ping(BACKEND));
+    assert_eq!(get_warnings(), "[]");
+}
+
+#[test]
+#[ignore = "needs root"]
 fn a_tunnel_needs_only_cap_net_admin() {
     let mut network = Network::new(1, 1, 1, Table::new());
     let (vehicle, hub) = (&network.vehicles[0], &network.hubs[0]);
