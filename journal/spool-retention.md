@@ -42,7 +42,7 @@ invalid descriptor, which touches no disk, so `trenza check` cannot block.
 `a.dat`, which would never be uploaded. It was not adopted.
 
 **A recorder that preallocates.** With a quarter of the free space retained, a reservation of 85% of an empty disk failed in 20 of 20 attempts, and nothing was evicted, because the recorder removed its file before the next poll.
-No event shows such a failure, so the budget is now 1/64. That alone retained nothing of three 5 MiB files on a 256 MiB disk, hence the floor of 16 MiB. Punching holes into retained files was rejected: a late writer's version would be uploaded with zeros.
+No event shows such a failure, so the budget is now 1/64. That alone retained nothing of three 5 MiB files on a 256 MiB disk, hence the floor of 16 MiB. It also deleted a 20 MiB file 0.13 s after its receipt on a disk that was 4% full, and lost a write whose `open` spanned the rename, so the smaller budget applies only after 10 s. Punching holes into retained files was rejected: a late writer's version would be uploaded with zeros.
 
 **Checksums.** A large file's record used to precede its checksum, so an overwrite between them was never found. Such a record now ends with its power cycle. That marks a complete file if the power fails while it is read back,
 so the read starts at the close instead of at the next scan. Marking every file that changes before its comparison would have marked each rename after a boot; its logged length is compared instead.

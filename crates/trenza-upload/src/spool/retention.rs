@@ -43,7 +43,10 @@ use crate::source::{SourceFile, get_change_time};
 /// The retained files take at most the free bytes and the free inodes divided by this. They thus
 /// shrink to nothing as a producer fills the disk.
 const FREE_SPACE_DIVISOR: u64 = 4;
-/// Where a lease shows every open writer, the retained bytes beyond [`SMALL_FILE_BYTES`] are limited by
+/// An `open` that began before a file's rename may still be in progress, and no lease shows it. For this
+/// long, only a lack of space ends the retention.
+const MIN_DURATION: Duration = Duration::from_secs(10);
+/// Where a lease shows every open writer, the older files' bytes beyond [`SMALL_FILE_BYTES`] are limited by
 /// this divisor too. The agent cannot see the failure of a producer that reserves space in one call.
 const RESERVATION_DIVISOR: u64 = 64;
 /// Lets a small disk retain its reports.
@@ -228,6 +231,7 @@ impl Retention {
         (self.files.lock()).insert(
             file,
             block_count.saturating_mul(BLOCK_LENGTH),
+            Instant::now() + MIN_DURATION.saturating_sub(age),
             expiry,
             budget,
         )
@@ -242,12 +246,8 @@ impl Retention {
             });
         let free_inode_count =
             (status.filter(|status| status.f_files > 0)).map_or(u64::MAX, |status| status.f_favail);
-        let max_byte_count = match self.spool.hides_mappings() {
-            true => u64::MAX,
-            false => SMALL_FILE_BYTES.max(free_bytes / RESERVATION_DIVISOR),
-        };
         Space {
-            byte_count: max_byte_count.min(free_bytes / FREE_SPACE_DIVISOR),
+            byte_count: free_bytes / FREE_SPACE_DIVISOR,
             file_count: MAX_FILE_COUNT.min(free_inode_count / FREE_SPACE_DIVISOR),
         }
     }
@@ -277,7 +277,13 @@ impl Retention {
     /// Reads the free space, and the ctimes of the files after `previous_id`. Returns where to continue.
     fn poll_disk(&self, previous_id: FileId) -> FileId {
         let budget = self.read_budget();
-        self.files.lock().apply_budget(budget);
+        let mut schedule = self.files.lock();
+        schedule.apply_budget(budget);
+        if !self.spool.hides_mappings() {
+            let share = budget.byte_count / (RESERVATION_DIVISOR / FREE_SPACE_DIVISOR);
+            schedule.limit_older_files(share.max(SMALL_FILE_BYTES), Instant::now());
+        }
+        drop(schedule);
         let files = (self.files.lock()).list_verified_files(previous_id, POLL_FILE_COUNT);
         for (id, file) in &files {
             let path = format!("{SENT_DIRECTORY}/{}", file.name.to_path());

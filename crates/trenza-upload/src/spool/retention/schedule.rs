@@ -74,6 +74,8 @@ enum Phase {
 struct Entry<T> {
     file: T,
     byte_count: u64,
+    /// From then on, [`Schedule::limit_older_files`] counts the file.
+    limit_time: Instant,
     expiry: Instant,
     is_over_budget: bool,
     phase: Phase,
@@ -103,10 +105,18 @@ impl<T: Clone> Schedule<T> {
     }
 
     /// Adds an unverified file, which is due at once if it alone exceeds `budget`.
-    pub fn insert(&mut self, file: T, byte_count: u64, expiry: Instant, budget: Space) -> FileId {
+    pub fn insert(
+        &mut self,
+        file: T,
+        byte_count: u64,
+        limit_time: Instant,
+        expiry: Instant,
+        budget: Space,
+    ) -> FileId {
         let entry = Entry {
             file,
             byte_count,
+            limit_time,
             expiry,
             is_over_budget: budget.subtract_file(byte_count).is_none(),
             phase: Phase::Unverified,
@@ -123,6 +133,16 @@ impl<T: Clone> Schedule<T> {
             let remainder = budget.subtract_file(entry.byte_count);
             entry.is_over_budget = remainder.is_none();
             budget = remainder.unwrap_or(budget);
+        }
+    }
+
+    /// Of the files that fit in the budget and are past their `limit_time`, keeps the newest `byte_count` bytes.
+    pub fn limit_older_files(&mut self, mut byte_count: u64, now: Instant) {
+        let entries = self.entries.values_mut().rev();
+        for entry in entries.filter(|entry| !entry.is_over_budget && entry.limit_time <= now) {
+            let remainder = byte_count.checked_sub(entry.byte_count);
+            entry.is_over_budget = remainder.is_none();
+            byte_count = remainder.unwrap_or(byte_count);
         }
     }
 

@@ -105,7 +105,7 @@ impl Model {
 
     fn insert_file(&mut self, key: usize) {
         let (file, budget) = (self.files.get_mut(&key).unwrap(), self.budget);
-        file.id = (self.schedule).insert(key, file.byte_count, file.expiry, budget);
+        file.id = (self.schedule).insert(key, file.byte_count, file.expiry, file.expiry, budget);
         file.may_be_evicted = file.byte_count > budget.byte_count || budget.file_count == 0;
     }
 
@@ -277,7 +277,7 @@ fn a_file_above_the_budget_displaces_no_smaller_one() {
 #[test]
 fn a_file_that_cannot_be_deleted_is_read_about_once_an_hour() {
     let (start, mut schedule, mut check_times) = (Instant::now(), Schedule::new(), Vec::new());
-    let id = schedule.insert((), 1, start, Space::default());
+    let id = schedule.insert((), 1, start, start, Space::default());
     for now in (0..86_400).map(|time_s| start + Duration::from_secs(time_s)) {
         if schedule.list_pending_checks(now, 1) == [id] {
             schedule.begin_check(id).unwrap();
@@ -288,4 +288,20 @@ fn a_file_that_cannot_be_deleted_is_read_about_once_an_hour() {
     let delays = Vec::from_iter(check_times.windows(2).map(|pair| pair[1] - pair[0]));
     assert_eq!((delays[0], delays[9]), (RETRY_DELAY, MAX_RETRY_DELAY));
     assert!(delays.is_sorted() && delays.len() < 24 + 9);
+}
+
+#[test]
+fn the_limit_of_older_files_spares_a_new_one() {
+    let (start, mut schedule) = (Instant::now(), Schedule::new());
+    let limit_time = start + Duration::from_secs(10);
+    let [large, small] = [100, 5]
+        .map(|size| schedule.insert((), size, limit_time, start + RETENTION, UNLIMITED_BUDGET));
+    let finding = Finding::Unchanged {
+        has_other_link: false,
+    };
+    for (now, expected) in [(start, Action::Keep), (limit_time, Action::Delete)] {
+        schedule.limit_older_files(10, now);
+        assert_eq!(schedule.select_action(large, finding, now), expected);
+        assert_eq!(schedule.select_action(small, finding, now), Action::Keep);
+    }
 }
