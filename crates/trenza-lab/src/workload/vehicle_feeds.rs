@@ -255,6 +255,10 @@ impl Pipes<Pipe> for EndpointPipes<'_> {
         self.endpoint.replace_standby(self.now);
     }
 
+    fn keep_standby(&mut self) {
+        self.endpoint.keep_standby(self.now);
+    }
+
     fn demote_gateway(&mut self, route: RouteId) {
         if let Some(connection) = self.connections.iter().find(|each| each.route == route) {
             self.endpoint.demote_gateway(self.now, connection.handle);

@@ -15,15 +15,17 @@ use std::time::Duration;
 use rand::RngExt;
 
 use self::separation::SharedSite;
-use super::Core;
 use super::client::Client;
 use super::dial::{Purpose, Targets};
 use super::directory::Gateways;
+use super::{Core, Endpoint, Role};
 use crate::link::PeerId;
 use crate::{Class, ConnectionHandle, Instant};
 
 const DIAL_DURATION: Duration = Duration::from_secs(3);
 const HANDOVER_DURATION: Duration = Duration::from_secs(1);
+/// How long a call of [`Endpoint::keep_standby`] lasts.
+const STANDBY_CLAIM_DURATION: Duration = Duration::from_secs(3);
 /// The interval between two attempts. It is randomized, so that the clients do not all return at once.
 const ATTEMPT_INTERVAL: Range<Duration> = Duration::from_secs(10)..Duration::from_secs(40);
 /// Before the first attempt after the list of gateways has changed.
@@ -55,6 +57,8 @@ pub(super) struct Rebalancing {
     shared_site: Option<SharedSite>,
     /// Until then, the application may still ask for the standby that has replaced the one it holds.
     handover_end: Option<Instant>,
+    /// Until then, streams depend on the present standby, and a better-ranked gateway may not serve them.
+    claim_end: Instant,
 }
 
 impl Rebalancing {
@@ -166,6 +170,9 @@ impl Client {
         handle: ConnectionHandle,
         gateway: PeerId,
     ) {
+        if core.context.now < self.rebalancing.claim_end {
+            return self.temporary.add_notification(core.context.now, handle);
+        }
         self.rebalancing.handover_end = Some(core.context.now + HANDOVER_DURATION);
         let directory = &self.directory;
         let is_in_site = |other: &PeerId| directory.is_same_site(*other, gateway);
@@ -287,6 +294,16 @@ impl Client {
         registration.should_move =
             !registration.is_standby && (is_misplaced || registration.is_outdated);
         connection.report_pending_move(&mut core.context);
+    }
+}
+
+impl Endpoint {
+    /// Client: keeps rebalancing from replacing the standby connection for the next 3 s. Call it repeatedly
+    /// while streams depend on that connection.
+    pub fn keep_standby(&mut self, now: Instant) {
+        if let Role::Client(client) = &mut self.role {
+            client.rebalancing.claim_end = now + STANDBY_CLAIM_DURATION;
+        }
     }
 }
 

@@ -98,6 +98,9 @@ pub trait Pipes<P> {
     /// Client: asks for another route in place of `route`, whose gateway answers but does not reach the peer.
     fn replace_route(&mut self, _route: RouteId) {}
 
+    /// Client: asks that the standby route stays for the next seconds, because the preferred one is lost.
+    fn keep_standby(&mut self) {}
+
     /// Client: asks for all connections to leave the gateway of `route`, which is slow or keeps pausing.
     fn demote_gateway(&mut self, _route: RouteId) {}
 

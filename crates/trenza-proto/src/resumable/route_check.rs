@@ -41,6 +41,8 @@ const FAULT_CHECK_INTERVAL: RangeInclusive<Duration> =
     Duration::from_millis(50)..=Duration::from_secs(2);
 /// The application is asked to replace a route that acknowledges, and still does not relay this long after its loss.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(1500);
+/// How often the endpoint is told that streams depend on the standby.
+const STANDBY_CLAIM_INTERVAL: Duration = Duration::from_secs(1);
 /// A gateway is demoted at this many consecutive losses.
 const MAX_LOSS_COUNT: u32 = 3;
 /// More unacknowledged bytes in front of a probe are a backlog.
@@ -82,6 +84,7 @@ pub(super) struct RouteCheck {
     comparison: Option<Comparison>,
     /// The time of the latest loss whose route the application was asked to replace.
     replaced_loss_time: Instant,
+    standby_claim_time: Instant,
 }
 
 impl RouteCheck {
@@ -96,6 +99,7 @@ impl RouteCheck {
             check_time: Instant::NEVER,
             fault_start: None,
             comparison: None,
+            standby_claim_time: Instant::ZERO,
             replaced_loss_time: Instant::ZERO,
         }
     }
@@ -215,6 +219,10 @@ impl RouteCheck {
         preferred: Option<RouteId>,
     ) -> bool {
         let loss = self.find_own_loss(preferred);
+        if loss.is_some() && self.standby_claim_time <= now {
+            self.standby_claim_time = now + STANDBY_CLAIM_INTERVAL;
+            pipes.keep_standby();
+        }
         let Some(loss) = loss.filter(|loss| loss.return_time <= now) else {
             return false;
         };

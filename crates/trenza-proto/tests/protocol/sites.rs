@@ -195,6 +195,22 @@ fn return_to_a_better_gateway_in_the_same_site_keeps_the_standby() {
 }
 
 #[test]
+fn standby_on_which_streams_depend_is_not_replaced_by_a_better_one() {
+    let mut vehicle = Vehicle::start("abb");
+    vehicle.crash_nodes(&[1]);
+    vehicle.expect_nodes(5, [0, 2]);
+    vehicle.network.restart_node(1);
+    for _ in 0..90 {
+        vehicle
+            .network
+            .client
+            .keep_standby(vehicle.network.instant());
+        vehicle.expect_nodes(1, [0, 2]);
+    }
+    vehicle.expect_nodes(90, [0, 1]);
+}
+
+#[test]
 fn drain_moves_both_connections_to_opposite_sites() {
     let mut vehicle = Vehicle::start("aabb");
     vehicle.expect_nodes(5, [0, 2]);

@@ -211,6 +211,12 @@ impl Pipes<Pipe> for TaskPipes<'_> {
         }
     }
 
+    fn keep_standby(&mut self) {
+        if let Some(worker) = self.connections.find_worker() {
+            worker.update(|state, now| state.endpoint.keep_standby(now));
+        }
+    }
+
     fn demote_gateway(&mut self, route: RouteId) {
         if let Some(Connection(shared)) = self.connections.find_connection(route) {
             (shared.worker).update(|state, now| state.endpoint.demote_gateway(now, shared.handle));
