@@ -1,0 +1,43 @@
+# The standby is in another site
+
+## Problem
+
+The primary and the standby were the two best gateways by rendezvous hashing. With two equal sites, half of the vehicles had both in one, and that site's loss left
+their feeds with gaps of 1.6 to 1.9 s in `site_loss.toml`. A vehicle also dialled every gateway at each start, to end its predecessor's connections.
+
+## How a vehicle learns sites
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Result |
+| --- | --- |
+| Sites in `agent.toml` | Thousands of files to change, and a host name with many addresses has no place for them |
+| A directory from the gateway | A gateway knows its peers' internal addresses, not those that vehicles dial through NAT and DNS |
+| The site in echo replies | One packet to every gateway, unauthenticated, and a second way to learn one fact |
+| **A transport parameter, and dials in order of rank** | Authenticated, and ignored by older peers. Two equal sites take two handshakes on average. The result is saved |
+
+The order of a dial alternates between known sites. That one change gives the standby's dial another site first, and makes a lost site cost each dial one candidate
+instead of all of its own. The standby's code did not change. A first standby in the same site is kept until a better one has answered, since it still covers one gateway's loss.
+
+Rebalancing used to move the standby to the better gateway and then promote it. For a better gateway in the primary's site, that would put both in one site for
+3 s or more, so it gets a trial connection instead.
+
+## Results
+
+`site_loss.toml` in virtual time, seeds 1 to 10, with the route table: see the last section. Before the route table, the scenario's own seed already had a worst age of 187 ms.
+
+## Wrong guesses
+
+- **Fewer notifications would mean fewer dials.** They had also identified every address. Without them, each modem outage of 2 s made the address check dial all unidentified
+  candidates, and one of those connections became the successor of a failed primary. Beyond six addresses, the check now tries only those of the gateway's name.
+- **An installed standby stays.** It was closed at once, because the application still held the old one and had not asked for the next. It now has a second for that.
+- **The slow reconnections were the verdict's.** Three of nine seeds had a `gateway_outage_ms` of 5.8 to 6.7 s against 5 s. In both traces that were read, the verdict came after 2.4 to 2.6 s,
+  and a NAT then rebound the only working link during a handshake. The server ignores the rest of such a handshake, and the dial never tried one route twice, so it waited
+  3 s. A dial now tries the route again once the link's reported address has changed.
+- **A better-ranked standby is never worse.** During a partition between the sites, the standby is some streams' only route. The route table now suspends its replacement.
+
+## Load balancers that hash source addresses
+
+Such a balancer stalls a feed for 4 s at an address change. Forwarding the packets to their node needs a shared key, an authenticated encapsulation in both directions and a lower MTU,
+and would make a connection depend on several nodes, with no standby. It was not built. No configuration file shows the set-up, and refusing to serve a running vehicle would be worse
+than the stall, so the agent reports it. It needs the node ID and the uptime: without the second, a restart with a new `node_id` would look the same.
