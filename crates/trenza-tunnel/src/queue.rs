@@ -64,7 +64,7 @@ struct HeldDatagram {
     sequence: (u32, u32),
 }
 
-/// The last packet of a TCP flow that its sender would repeat, or its RST.
+/// A copy of a TCP flow's packet, with which the flow can continue on another stream.
 struct LastPacket {
     packet: OwnedPacket,
     write_time: Instant,
@@ -80,8 +80,9 @@ pub(crate) struct Queue<S> {
     held_bytes: usize,
     confirmed_offset: u64,
     codel: Codel,
-    /// Kept while anything is held.
+    /// Both are kept while anything is held. `last_ack` has no payload, and is the later one.
     last_packet: Option<LastPacket>,
+    last_ack: Option<LastPacket>,
     /// The time and the confirmed offset at the start of the present measurement of the rate.
     rate_start: (Instant, u64),
     max_datagram_bytes: usize,
@@ -99,6 +100,7 @@ impl<S: DatagramStream> Queue<S> {
             confirmed_offset: 0,
             codel: Codel::default(),
             last_packet: None,
+            last_ack: None,
             rate_start: (now, 0),
             max_datagram_bytes: 0,
         }
@@ -117,12 +119,16 @@ impl<S: DatagramStream> Queue<S> {
         let segment_count = packet.count_segments();
         let tcp = packet.headers.get_tcp();
         let (is_reset, sequence) = (tcp.is_some_and(|tcp| tcp.is_reset), get_sequence(&packet));
-        if self.is_dedicated && segment_count == 1 && (sequence.1 > 0 || is_reset) {
-            self.last_packet = Some(LastPacket {
+        if self.is_dedicated && segment_count == 1 && tcp.is_some() {
+            let last = Some(LastPacket {
                 packet: packet.to_owned(),
                 write_time: now,
                 is_reset,
             });
+            match sequence.1 > 0 || is_reset {
+                true => (self.last_packet, self.last_ack) = (last, None),
+                false => self.last_ack = last,
+            }
         }
         if self.is_dedicated && self.codel.is_suspended() && self.holds_original(now, sequence) {
             return (self.counters).record_drops(DropReason::Duplicate, segment_count);
@@ -178,7 +184,7 @@ impl<S: DatagramStream> Queue<S> {
             (self.codel, self.max_datagram_bytes) = (Codel::Stalled, 0);
         }
         if self.held.is_empty() {
-            (self.codel, self.last_packet) = (Codel::default(), None);
+            (self.codel, self.last_packet, self.last_ack) = Default::default();
             self.held.shrink_to(16);
         }
     }
@@ -190,10 +196,15 @@ impl<S: DatagramStream> Queue<S> {
             .is_some_and(|last| last.is_reset && now - last.write_time > timeout)
     }
 
-    /// Resets the stream, and returns the packet with which its TCP flow can continue on another.
-    pub fn into_last_packet(self, now: Instant) -> Option<OwnedPacket> {
-        let last = self.last_packet?;
-        (last.is_reset || now - last.write_time <= MAX_LAST_PACKET_AGE).then_some(last.packet)
+    /// Resets the stream, and returns the packets with which its TCP flow can continue on another.
+    pub fn into_last_packets(self, now: Instant) -> Vec<OwnedPacket> {
+        let is_recent = |last: &LastPacket| now - last.write_time <= MAX_LAST_PACKET_AGE;
+        let packets = self.last_packet.into_iter().chain(self.last_ack);
+        Vec::from_iter(
+            packets
+                .filter(|last| last.is_reset || is_recent(last))
+                .map(|last| last.packet),
+        )
     }
 
     fn get_info(&self, path: &PathState) -> StreamInfo {

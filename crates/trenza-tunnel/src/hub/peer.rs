@@ -110,9 +110,10 @@ impl<S: DatagramStream> PeerStreams<S> {
             aborted.extend(entry.queue.is_reset_overdue(now, path).then_some(*number));
         }
         for number in aborted {
-            if let Some(mut reset) = self
-                .remove_stream(number)
-                .and_then(|queue| queue.into_last_packet(now))
+            let queue = self.remove_stream(number);
+            for mut reset in queue
+                .into_iter()
+                .flat_map(|queue| queue.into_last_packets(now))
             {
                 self.send_packet(now, reset.as_packet());
             }

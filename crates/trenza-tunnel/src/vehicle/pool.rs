@@ -223,10 +223,15 @@ impl<O: StreamOpener> Pool<O> {
             .min()
     }
 
-    /// Resets the stream, and returns the last packet of its TCP flow if that is unconfirmed.
-    pub fn remove_stream(&mut self, now: Instant, number: u64) -> Option<OwnedPacket> {
-        let entry = self.entries.remove(&number)?;
-        let group = self.groups.get_mut(&(entry.queue.class, entry.kind))?;
+    /// Resets the stream, and returns the last packets of its TCP flow if they may be unconfirmed.
+    pub fn remove_stream(&mut self, now: Instant, number: u64) -> Vec<OwnedPacket> {
+        let Some(entry) = self.entries.remove(&number) else {
+            return Vec::new();
+        };
+        let group = self
+            .groups
+            .entry((entry.queue.class, entry.kind))
+            .or_default();
         group.dedicated_count -= usize::from(entry.queue.is_dedicated);
         group.unowned.retain(|each| *each != number);
         for slot in &mut group.shared {
@@ -235,7 +240,7 @@ impl<O: StreamOpener> Pool<O> {
         if let Some(owner) = entry.owner {
             self.unbind_flow(&owner.flow, number);
         }
-        entry.queue.into_last_packet(now)
+        entry.queue.into_last_packets(now)
     }
 
     /// Resets the dedicated streams that hold packets, and returns the last packets of their TCP flows.
@@ -308,7 +313,7 @@ impl<O: StreamOpener> Pool<O> {
             matches(&entry.queue, &self.paths[entry.queue.class.index()]).then_some(*number)
         }));
         (numbers.into_iter())
-            .filter_map(|number| self.remove_stream(now, number))
+            .flat_map(|number| self.remove_stream(now, number))
             .collect()
     }
 

@@ -24,7 +24,7 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_WAITING_BYTES: usize = 256 << 10;
 /// After an outage of this length, new connections are refused, as a forward's are.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(15);
-/// A hub is overdue after this and one RTT without a confirmation. It has as long again from another's answer.
+/// A hub is overdue after this and one RTT without a confirmation.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(200);
 /// An ACK is overdue after this and two RTTs. It covers the delayed ACKs of common systems.
 const ANSWER_MARGIN: Duration = Duration::from_millis(400);
@@ -167,8 +167,8 @@ impl<O: StreamOpener> Uplink<O> {
 
     pub fn remove_stream(&mut self, now: Instant, key: StreamKey) {
         let pool = self.pools.iter_mut().find(|pool| pool.hub == key.hub);
-        let last_packet = pool.and_then(|pool| pool.remove_stream(now, key.number));
-        self.repeats.record_losses(now, last_packet);
+        let packets = pool.map(|pool| pool.remove_stream(now, key.number));
+        self.repeats.record_losses(now, packets.unwrap_or_default());
     }
 
     pub fn handle_timeout(&mut self, now: Instant, edge: &Edge, device: &mut impl PacketWriter) {
@@ -245,8 +245,11 @@ impl<O: StreamOpener> Uplink<O> {
         suspicion.answer = (suspicion.answer)
             .filter(|(hub, _)| self.pools.iter().any(|pool| pool.hub == *hub))
             .or(answered_hub.map(|hub| (hub, now)));
+        // After an outage all hubs answer at about the same time, and the less so the longer it was.
+        let start_time = suspicion.start_time;
+        let compute_grace = |time: Instant| ((time - start_time) / 4).clamp(self.rtt, timeout);
         match suspicion.answer {
-            Some((hub, time)) if now - time >= timeout => {
+            Some((hub, time)) if now - time >= compute_grace(time) => {
                 self.abandon_active_hub(now);
                 self.change_hub(Some(hub));
             }
@@ -275,12 +278,15 @@ impl<O: StreamOpener> Uplink<O> {
     }
 
     fn send_repeats(&mut self, now: Instant) {
-        let mut pool = self.find_active_index().map(|index| &mut self.pools[index]);
+        let Some(pool) = self.find_active_index().map(|index| &mut self.pools[index]) else {
+            return self.repeats.send_due(now, |_| false);
+        };
         self.repeats.send_due(now, |packet| {
-            pool.as_mut().is_some_and(|pool| {
-                !pool.may_hold_packets(&packet.get_flow(Direction::Uplink))
-                    && pool.send_packet(now, &mut self.context, packet).is_none()
-            })
+            !pool.may_hold_packets(&packet.get_flow(Direction::Uplink))
+                && pool.send_packet(now, &mut self.context, packet).is_none()
         });
+        for mut packet in self.repeats.take_unanswerable(now) {
+            pool.send_packet(now, &mut self.context, packet.as_packet());
+        }
     }
 }

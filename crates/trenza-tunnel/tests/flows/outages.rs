@@ -202,3 +202,35 @@ fn an_unanswered_segment_is_repeated_only_if_its_answer_may_have_gone_to_another
         assert!(testbed.take_packets(true).is_empty());
     }
 }
+
+#[test]
+fn an_ack_that_waits_for_a_silent_hub_continues_through_the_next_one_once() {
+    let testbed = &mut start_testbed(2, 0);
+    let ack = list_hosts()[0]
+        .uplink(5000, FEED_PORT)
+        .build_segment(1, b"");
+    testbed.hubs[0].is_paused = true;
+    testbed.send_packet(true, &ack);
+    testbed.run_for(milliseconds(700), |_| {});
+    assert_eq!(testbed.hubs[1].device.take_packets(), [ack]);
+    wait_seconds(testbed, 3);
+    assert!(testbed.hubs[1].device.take_packets().is_empty());
+}
+
+#[test]
+fn short_outages_of_all_links_do_not_change_the_hub() {
+    let (testbed, ends) = (
+        &mut start_testbed(2, 0),
+        list_hosts()[0].uplink(5000, FEED_PORT),
+    );
+    for outage_ms in (300..2300).step_by(100) {
+        for (is_outage, duration_ms) in [(true, outage_ms), (false, 3000)] {
+            testbed.set_outage(is_outage);
+            for _ in 0..duration_ms / 20 {
+                testbed.send_packet(true, &ends.build_udp(&[0; 200]));
+                testbed.run_for(milliseconds(20), |_| {});
+            }
+        }
+    }
+    assert_eq!(testbed.vehicle.get_stats().hub_change_count, 0);
+}
