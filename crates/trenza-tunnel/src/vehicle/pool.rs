@@ -209,6 +209,10 @@ impl<O: StreamOpener> Pool<O> {
         }
     }
 
+    pub fn has_flows(&self) -> bool {
+        !self.flows.is_empty()
+    }
+
     /// When the hub last confirmed anything.
     pub fn get_progress_time(&self) -> Instant {
         let times = self.paths.iter().map(|path| path.progress_time);

@@ -1,7 +1,7 @@
 //! Chooses the hub through which a vehicle sends, and keeps packets while it has none.
 //!
 //! Invariant: the vehicle leaves a hub only for one that has confirmed a probe while the first confirmed
-//! nothing, or because the list of hubs has changed. The vehicle's own outage thus changes nothing.
+//! nothing, because the list of hubs has changed, or for a better one while it has no flow.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -95,13 +95,12 @@ impl<O: StreamOpener> Uplink<O> {
             self.repeats
                 .record_losses(now, pool.remove_waiting_streams(now));
             self.change_hub(first);
-        } else if first != previous_first && first != self.active_hub {
-            // A hub that is overdue may have lost its rank for that reason.
-            if self.suspicion.is_some() {
-                self.abandon_active_hub(now);
-            }
+        } else if first != previous_first && first != self.active_hub && self.suspicion.is_some() {
+            // A hub that is overdue has probably lost its rank for that reason.
+            self.abandon_active_hub(now);
             self.change_hub(first);
         }
+        self.return_to_first_hub();
     }
 
     pub fn set_rtt(&mut self, rtt: Duration) {
@@ -179,6 +178,7 @@ impl<O: StreamOpener> Uplink<O> {
         }
         self.check_active_hub(now);
         self.send_repeats(now);
+        self.return_to_first_hub();
         let failure_time = self.failure_time;
         self.waiting_bytes = 0;
         for mut packet in std::mem::take(&mut self.waiting) {
@@ -261,6 +261,17 @@ impl<O: StreamOpener> Uplink<O> {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A change could reorder a flow's packets, so it waits until there is no flow.
+    fn return_to_first_hub(&mut self) {
+        let is_idle = |index: usize| {
+            let is_silent = self.pools[0].find_oldest_write_time(|_| true).is_some();
+            index > 0 && !is_silent && !self.pools[index].has_flows()
+        };
+        if self.find_active_index().is_none_or(is_idle) {
+            self.change_hub(self.pools.first().map(|pool| pool.hub));
         }
     }
 

@@ -167,3 +167,20 @@ fn a_feed_is_late_from_its_first_lost_packet_until_a_hub_confirms_anything() {
     testbed.advance(Duration::from_secs(1));
     assert_eq!(get_age_s(testbed), 0);
 }
+
+#[test]
+fn a_better_hub_is_used_only_once_no_flow_could_be_reordered() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(5000, 5004));
+    let stream = trace_packet(testbed, &ends.build_udp(b"video"), true);
+    testbed.vehicle.set_hubs(testbed.now, &[HubId(1), HubId(0)]);
+    for _ in 0..10 {
+        testbed.advance(Duration::from_millis(100));
+        assert_eq!(
+            trace_packet(testbed, &ends.build_udp(b"video"), true),
+            stream
+        );
+    }
+    assert_eq!(testbed.vehicle.get_stats().hub_change_count, 0);
+    testbed.advance(Duration::from_secs(60));
+    assert_eq!(testbed.vehicle.get_stats().hub_change_count, 1);
+}
