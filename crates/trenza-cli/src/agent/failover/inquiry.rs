@@ -1,7 +1,7 @@
 //! Decides from gateways' reports whether a connector has failed (journal/connector-failover.md).
 //!
 //! Invariant: a verdict rests on the reports of all gateways that answer, each of them made after the
-//! inquiry began. A gateway is left out only once another has completed several round trips during
+//! inquiry began. A gateway is left out only once others have completed several round trips during
 //! its pending query, so neither the vehicle's outage nor its RTT counts as a connector's silence.
 
 #[cfg(test)]
@@ -15,7 +15,7 @@ use trenza_wire::control::{ConnectorReport, ConnectorState};
 
 /// The least time between two queries to one gateway.
 const QUERY_INTERVAL: Duration = Duration::from_millis(150);
-/// A gateway is unreachable once another has answered this many queries that followed its own. That
+/// A gateway is unreachable once others have answered this many consecutive queries after its own. That
 /// covers a handshake, a query and a lost packet.
 const ROUND_TRIP_COUNT: usize = 3;
 /// The last check begins this long before `failover_timeout_ms` ends, so that it adds no delay.
@@ -54,6 +54,9 @@ pub struct Inquiry {
     /// Whether `failover_timeout_ms` applies to the forward's streams.
     has_timeout: bool,
     gateways: BTreeMap<Route, Gateway>,
+    /// When the latest round trips to any gateway began and ended, newest first. They do not overlap,
+    /// and outlast their gateways, since a silent connector makes the endpoint replace its standby.
+    round_trips: [Option<(Instant, Instant)>; ROUND_TRIP_COUNT],
     /// The goal, and since when it has applied.
     goal: Option<(Goal, Instant)>,
     /// Since when there has been any goal.
@@ -71,8 +74,8 @@ struct Gateway {
     report: Option<(ConnectorReport, Instant)>,
     /// When the unanswered queries were sent, oldest first.
     pending_query_times: VecDeque<Instant>,
-    /// When the latest answered queries were sent, newest first.
-    answered_query_times: [Option<Instant>; ROUND_TRIP_COUNT],
+    /// When the latest answered query was sent.
+    answered_query_time: Option<Instant>,
     /// Of the latest query since a gateway began to report a fault.
     rtt: Duration,
     /// A gateway that gives no reports may be relaying the streams.
@@ -102,7 +105,7 @@ impl Gateway {
     }
 
     fn is_current(&self, start: Instant) -> bool {
-        self.lacks_reports || self.answered_query_times[0] >= Some(start)
+        self.lacks_reports || self.answered_query_time >= Some(start)
     }
 
     /// When the gateway's `failover_timeout_ms` ends, and whether it has reported that end.
@@ -114,12 +117,6 @@ impl Gateway {
         let remaining = Duration::from_millis(failover_in_ms.into());
         Some((time + remaining, remaining.is_zero()))
     }
-
-    fn is_outpaced_by(&self, other: &Self) -> bool {
-        let [latest, .., earliest] = other.answered_query_times;
-        (self.pending_query_times.front())
-            .is_some_and(|&time| earliest >= Some(time) && latest >= Some(time + self.rtt))
-    }
 }
 
 impl Inquiry {
@@ -127,6 +124,7 @@ impl Inquiry {
         Self {
             has_timeout,
             gateways: BTreeMap::new(),
+            round_trips: Default::default(),
             goal: None,
             diversion_start: None,
             has_diverted: false,
@@ -135,9 +133,12 @@ impl Inquiry {
         }
     }
 
-    /// Replaces the gateway of `route` with one whose first query is pending.
+    /// Replaces the gateway of `route` with one whose first query is pending. Until its answer, a
+    /// fault that the previous one has reported keeps the goal, and confirms nothing.
     pub fn add_gateway(&mut self, now: Instant, route: Route) {
+        let previous = self.gateways.remove(&route).filter(Gateway::reports_fault);
         let gateway = Gateway {
+            report: previous.and_then(|previous| previous.report),
             pending_query_times: [now].into(),
             ..Gateway::default()
         };
@@ -172,10 +173,28 @@ impl Inquiry {
             .pending_query_times
             .pop_front_if(|_| report.is_answer)
         {
-            gateway.answered_query_times.rotate_right(1);
-            gateway.answered_query_times[0] = Some(time);
+            gateway.answered_query_time = Some(time);
+            let goal_start = self.goal.map(|(_, start)| start);
+            let is_next =
+                |(start, end): (Instant, Instant)| time >= end.max(start + QUERY_INTERVAL);
+            match self.round_trips[0] {
+                latest if latest.is_none_or(is_next) => {
+                    self.round_trips.rotate_right(1);
+                    self.round_trips[0] = Some((time, now));
+                }
+                // The goal's first query has overlapped an earlier one.
+                Some((start, _)) if Some(start) < goal_start && time > start => {
+                    self.round_trips[0] = Some((time, now));
+                }
+                _ => {}
+            }
             gateway.rtt = MAX_RTT.min(now - time);
         }
+    }
+
+    /// Whether a verdict is being sought. Valid after `poll_action`.
+    pub fn is_active(&self) -> bool {
+        self.goal.is_some_and(|(_, start)| !self.is_heard(start))
     }
 
     /// Whether a gateway should be connected as [`Route::Further`]. Valid after `poll_action`.
@@ -255,14 +274,21 @@ impl Inquiry {
     }
 
     fn list_reachable(&self) -> impl Iterator<Item = (Route, &Gateway)> + Clone {
+        let [latest, .., earliest] = self.round_trips.map(|each| Some(each?.0));
+        let is_outpaced = move |gateway: &Gateway| {
+            (gateway.pending_query_times.front())
+                .is_some_and(|&time| earliest >= Some(time) && latest >= Some(time + gateway.rtt))
+        };
         (self.gateways.iter())
-            .filter(|(_, each)| {
-                !self
-                    .gateways
-                    .values()
-                    .any(|other| each.is_outpaced_by(other))
-            })
+            .filter(move |(_, gateway)| !is_outpaced(gateway))
             .map(|(route, gateway)| (*route, gateway))
+    }
+
+    /// Whether a gateway has said since `start` that it hears the connector.
+    fn is_heard(&self, start: Instant) -> bool {
+        self.list_reachable().any(|(_, gateway)| {
+            gateway.is_current(start) && gateway.get_state() == Some(ConnectorState::Answering)
+        })
     }
 
     /// Whether `gateway` has said since `start` that it does not hear the connector.
@@ -299,14 +325,12 @@ impl Inquiry {
     /// that another is unreachable, so a lasting partial fault causes no traffic.
     fn find_next_query(&self) -> Option<(Instant, Route)> {
         let (_, start) = self.goal?;
-        let is_heard = self.list_reachable().any(|(_, gateway)| {
-            gateway.is_current(start) && gateway.get_state() == Some(ConnectorState::Answering)
-        });
+        let is_heard = self.is_heard(start);
         let is_waiting = (self.list_reachable()).any(|(_, gateway)| {
             let is_late = matches!(gateway.get_timeout(), Some((_, false)));
             !gateway.pending_query_times.is_empty() && (is_late || !gateway.is_current(start))
         });
-        let get_query_time = |gateway: &Gateway| match gateway.answered_query_times[0] {
+        let get_query_time = |gateway: &Gateway| match gateway.answered_query_time {
             _ if gateway.lacks_reports => None,
             // A new goal does not wait for the answer to one earlier query.
             _ if let Some(&time) = gateway.pending_query_times.front() => {

@@ -69,6 +69,13 @@ impl WatchTask {
         primary.mark_changed();
         loop {
             let standby = (self.gateways.get(&Route::Standby)).map(|each| each.connection.clone());
+            let is_draining =
+                |each: &Connection| each.is_draining() || each.close_reason().is_some();
+            // A replaced standby may be the only gateway that answers, so an active inquiry keeps it.
+            if standby.as_ref().is_some_and(is_draining) && !self.inquiry.is_active() {
+                self.set_gateway(Route::Standby, None);
+            }
+            let standby = standby.filter(|each| !is_draining(each));
             let wait_for_standby = async {
                 match standby {
                     Some(standby) => standby.draining().await,
@@ -83,7 +90,9 @@ impl WatchTask {
                     let connection = primary.borrow_and_update().clone();
                     self.set_gateway(Route::Primary, connection);
                 }
-                Some(standby) = wait_for_standby => self.set_gateway(Route::Standby, standby),
+                Some(new) = wait_for_standby => if new.is_some() {
+                    self.set_gateway(Route::Standby, new);
+                },
                 Some(()) = async { sleep_until(wake_time?).await; Some(()) } => {}
             }
             while let Some(action) = self.inquiry.poll_action(Instant::now()) {
@@ -112,6 +121,7 @@ impl WatchTask {
         let Some(connection) = connection.filter(|each| each.id() == connection_id) else {
             return;
         };
+        debug!(service = %self.failover.service, ?route, ?report, "report on a connector");
         match report {
             Some(report) => {
                 if report.state != ConnectorState::Answering && route != Route::Further {

@@ -24,6 +24,8 @@ struct Schedule {
     silences: [Range<u32>; 3],
     /// By route, whether its gateway crashes at `FAULT_MS`.
     crashes: [bool; 3],
+    /// The standby is replaced this often during the fault.
+    standby_lifetime_ms: u32,
     is_port_closed: bool,
     /// The vehicle's outage.
     outage: Range<u32>,
@@ -54,6 +56,7 @@ impl Schedule {
             rtt_ms: 20 * rng.random_range(1..=33),
             silences: ROUTES.map(|_| FAULT_MS..END_MS),
             crashes: [false; 3],
+            standby_lifetime_ms: END_MS,
             is_port_closed: false,
             outage: 0..0,
             recovery_delays_ms: [0; 3],
@@ -97,6 +100,11 @@ impl Schedule {
             let now = epoch + Duration::from_millis(time_ms.into());
             let arrival_ms = time_ms + self.rtt_ms / 2;
             let mut is_woken = inquiry.get_wake_time().is_some_and(|time| time <= now);
+            if time_ms > FAULT_MS && time_ms % self.standby_lifetime_ms == 0 {
+                inquiry.add_gateway(now, Route::Standby);
+                (packets[1], states[1]) = (vec![(arrival_ms, Packet::Query)], None);
+                is_woken = true;
+            }
             for (index, packets) in packets.iter_mut().enumerate() {
                 if self.crashes[index] && time_ms >= FAULT_MS {
                     continue;
@@ -307,4 +315,16 @@ fn the_session_follows_the_first_gateway_that_finds_a_successor() {
     report.has_alternative = true;
     inquiry.record_report(now, Route::Standby, report);
     assert_eq!(poll_actions(&mut inquiry), [Action::Divert(Route::Standby)]);
+}
+
+#[test]
+fn replacements_of_the_only_live_gateway_do_not_restart_the_check() {
+    let adapt = |schedule: &mut Schedule, rng: &mut StdRng| {
+        schedule.crashes = [true, false, true];
+        schedule.rtt_ms = 20 * rng.random_range(1..=5);
+        schedule.standby_lifetime_ms = STEP_MS * rng.random_range(20..100);
+    };
+    run_schedules(adapt, |schedule, outcome| {
+        (outcome.failure_ms).is_some_and(|time| time <= FAULT_MS + schedule.timeout_ms + 600)
+    });
 }
