@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use trenza_wire::control::{ConnectorReport, ConnectorState};
 
 /// The least time between two queries to one gateway.
-const QUERY_INTERVAL: Duration = Duration::from_millis(150);
+const QUERY_INTERVAL: Duration = Duration::from_millis(120);
 /// A gateway is unreachable once others have answered this many consecutive queries after its own. That
 /// covers a handshake, a query and a lost packet.
 const ROUND_TRIP_COUNT: usize = 3;
@@ -178,6 +178,11 @@ impl Inquiry {
             let is_next =
                 |(start, end): (Instant, Instant)| time >= end.max(start + QUERY_INTERVAL);
             match self.round_trips[0] {
+                // It has spanned an outage, after which the other connections need their time again.
+                Some((start, end)) if now - time > 2 * (end - start) + QUERY_INTERVAL => {
+                    self.round_trips = Default::default();
+                    self.round_trips[0] = Some((time, now));
+                }
                 latest if latest.is_none_or(is_next) => {
                     self.round_trips.rotate_right(1);
                     self.round_trips[0] = Some((time, now));

@@ -95,11 +95,13 @@ impl WatchTask {
                 },
                 Some(()) = async { sleep_until(wake_time?).await; Some(()) } => {}
             }
-            while let Some(action) = self.inquiry.poll_action(Instant::now()) {
+            // The dial shares the time of the first queries, which must count as following it.
+            let now = Instant::now();
+            while let Some(action) = self.inquiry.poll_action(now) {
                 self.apply_action(action);
             }
             match (self.inquiry.needs_further_gateway(), &self.further_dial) {
-                (true, None) => self.dial_further_gateway(),
+                (true, None) => self.dial_further_gateway(now),
                 (false, Some(_)) => {
                     self.further_dial = None;
                     self.set_gateway(Route::Further, None);
@@ -130,7 +132,7 @@ impl WatchTask {
                 self.inquiry.record_report(Instant::now(), route, report);
             }
             None if connection.close_reason().is_none() => self.inquiry.record_refusal(route),
-            None if route == Route::Further => self.dial_further_gateway(),
+            None if route == Route::Further => self.dial_further_gateway(Instant::now()),
             None => self.inquiry.remove_gateway(route),
         }
     }
@@ -190,9 +192,9 @@ impl WatchTask {
         self.gateways.insert(route, gateway);
     }
 
-    fn dial_further_gateway(&mut self) {
+    fn dial_further_gateway(&mut self, now: Instant) {
         self.gateways.remove(&Route::Further);
-        self.inquiry.add_gateway(Instant::now(), Route::Further);
+        self.inquiry.add_gateway(now, Route::Further);
         let gateways = self.gateways.values();
         let avoided = Vec::from_iter(gateways.filter_map(|each| each.connection.gateway()));
         let (dialer, sender) = (Arc::clone(&self.failover.dialer), self.sender.clone());
