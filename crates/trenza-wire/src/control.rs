@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::InstanceId;
+use crate::values::InstanceId;
 
 /// Longest message in bytes, without its length prefix.
 pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;

@@ -13,6 +13,7 @@ use trenza::{ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 
 pub use self::control::ControlStream;
 use crate::upload::Manifest;
+pub use crate::values::InstanceId;
 use crate::values::{ClassName, Name};
 
 /// Longest message that is accepted from a peer, in bytes.
@@ -233,7 +234,3 @@ pub async fn read_message<T: DeserializeOwned>(
     reader.read_exact(&mut json).await?;
     serde_json::from_slice(&json).context("invalid message")
 }
-
-/// A random value that identifies one connector process, whatever address it is reached at.
-#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
-pub struct InstanceId(#[serde(with = "hex")] pub [u8; 8]);

@@ -55,6 +55,10 @@ impl Display for Name {
     }
 }
 
+/// A random value that identifies one connector process, whatever address it is reached at.
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct InstanceId(#[serde(with = "hex")] pub [u8; 8]);
+
 /// A `host:port` pair whose host is an IP address or a DNS name.
 #[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq)]
 #[serde(try_from = "String")]

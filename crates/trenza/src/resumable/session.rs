@@ -21,6 +21,8 @@ use crate::Connection;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// How often a pending request checks whether its connection has stalled.
+const DETOUR_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Tells the accepting end that the sessions of an earlier process are abandoned.
 static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
@@ -183,6 +185,8 @@ impl SessionManager {
             let is_replaced =
                 |connections: &Connections| connections.primary.as_ref().map(Connection::id) != id;
             let other = demand.connection.lock().take();
+            let find_detour = wait_for_detour(self.state.subscribe(), connections.clone());
+            let has_detour = other.is_some();
             let keep_session = async {
                 if let Some(other) = other.filter(|other| Some(other.id()) != id) {
                     tokio::select! {
@@ -197,6 +201,7 @@ impl SessionManager {
             };
             tokio::select! {
                 () = keep_session => {}
+                Some(standby) = find_detour, if !has_detour => *demand.connection.lock() = Some(standby),
                 () = demand.notify.notified() => {}
                 true = async { connections.wait_for(is_replaced).await.is_ok() } => {}
             }
@@ -268,6 +273,31 @@ impl SessionManager {
         });
         self.state.send_replace(SessionState::Issued(grant.clone()));
         Ok(())
+    }
+}
+
+/// Returns the standby connection once a request waits for a stalled primary, and the standby works.
+async fn wait_for_detour(
+    mut state: watch::Receiver<SessionState>,
+    connections: watch::Receiver<Connections>,
+) -> Option<Connection> {
+    loop {
+        drop(
+            state
+                .wait_for(|state| matches!(state, SessionState::Pending))
+                .await
+                .ok()?,
+        );
+        sleep(DETOUR_CHECK_INTERVAL).await;
+        let Connections {
+            primary, standby, ..
+        } = connections.borrow().clone();
+        if matches!(*state.borrow(), SessionState::Pending)
+            && primary.is_some_and(|primary| primary.is_stalled())
+            && let Some(standby) = standby.filter(|standby| !standby.is_stalled())
+        {
+            return Some(standby);
+        }
     }
 }
 

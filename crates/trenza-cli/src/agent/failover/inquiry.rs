@@ -66,6 +66,8 @@ pub struct Inquiry {
     has_failed: bool,
     /// Whether the diversion has found no other connector, so that it is repeated once there is one.
     lacks_alternative: bool,
+    /// Whether one gateway has heard the connector although another had given it up, as in a partition.
+    is_fault_partial: bool,
 }
 
 #[derive(Default)]
@@ -130,23 +132,41 @@ impl Inquiry {
             has_diverted: false,
             has_failed: false,
             lacks_alternative: false,
+            is_fault_partial: false,
         }
     }
 
     /// Replaces the gateway of `route` with one whose first query is pending. Until its answer, a
     /// fault that the previous one has reported keeps the goal, and confirms nothing.
     pub fn add_gateway(&mut self, now: Instant, route: Route) {
-        let previous = self.gateways.remove(&route).filter(Gateway::reports_fault);
+        let previous = self.take_gateway(route).filter(Gateway::reports_fault);
+        let is_search = route == Route::Further && self.is_fault_partial;
         let gateway = Gateway {
             report: previous.and_then(|previous| previous.report),
             pending_query_times: [now].into(),
+            rtt: if is_search { MAX_RTT } else { Duration::ZERO },
             ..Gateway::default()
         };
         self.gateways.insert(route, gateway);
     }
 
     pub fn remove_gateway(&mut self, route: Route) {
-        self.gateways.remove(&route);
+        self.take_gateway(route);
+    }
+
+    /// Without a gateway that has heard the connector, the others' reports would decide at once. So the
+    /// inquiry starts again, which dials a further gateway.
+    fn take_gateway(&mut self, route: Route) -> Option<Gateway> {
+        let gateway = self.gateways.remove(&route)?;
+        if gateway.get_state() == Some(ConnectorState::Answering) {
+            (self.goal, self.diversion_start) = (None, None);
+        }
+        Some(gateway)
+    }
+
+    /// Whether a further gateway that does not hear the connector should be replaced with the next.
+    pub fn is_fault_partial(&self) -> bool {
+        self.is_fault_partial
     }
 
     /// The gateway of `route` is connected, but has refused the query.
@@ -221,6 +241,11 @@ impl Inquiry {
         let start = self.update_goal(now);
         self.diversion_start = start.map(|start| self.diversion_start.unwrap_or(start));
         let start = start?;
+        self.is_fault_partial |= self.is_heard(start)
+            && self.gateways.values().any(|gateway| {
+                gateway.get_state() == Some(ConnectorState::PortClosed)
+                    || matches!(gateway.get_timeout(), Some((_, true)))
+            });
         if let Some(route) = self.find_diversion(self.diversion_start?) {
             self.has_diverted = true;
             self.lacks_alternative = !self.gateways[&route].has_alternative();
@@ -257,6 +282,9 @@ impl Inquiry {
     /// Returns since when the goal has applied, if there is one.
     fn update_goal(&mut self, now: Instant) -> Option<Instant> {
         if !self.gateways.values().any(Gateway::reports_fault) {
+            // A replaced gateway leaves a moment without a report of the fault.
+            self.is_fault_partial &= self.gateways.len() < 2
+                || (self.gateways.values()).any(|gateway| gateway.report.is_none());
             self.goal = None;
             (self.gateways.values_mut()).for_each(|gateway| gateway.rtt = Duration::ZERO);
             return None;

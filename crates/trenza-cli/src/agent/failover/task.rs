@@ -9,14 +9,17 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{debug, warn};
-use trenza::Connection;
 use trenza::resumable::SessionId;
+use trenza::{Connection, GatewayId};
 use trenza_wire::control::{Capability, ConnectorReport, ConnectorState, Message};
 use trenza_wire::protocol::{ControlStream, InstanceId, Request, Stream};
 
 use super::Failover;
 use super::inquiry::{Action, Inquiry, Route};
 use crate::config::ClassName;
+
+/// How many further gateways are tried once a fault is known to spare some.
+const MAX_SEARCH_LENGTH: usize = 8;
 
 pub struct WatchTask {
     failover: Arc<Failover>,
@@ -28,6 +31,8 @@ pub struct WatchTask {
     inputs: mpsc::Receiver<Input>,
     /// Exists while the inquiry needs a further gateway.
     further_dial: Option<AbortOnDropHandle<()>>,
+    /// The earlier further gateways, which did not hear the connector.
+    tried_gateways: Vec<GatewayId>,
 }
 
 struct Gateway {
@@ -60,6 +65,7 @@ impl WatchTask {
             sender,
             inputs,
             further_dial: None,
+            tried_gateways: Vec::new(),
         }
     }
 
@@ -104,6 +110,7 @@ impl WatchTask {
                 (true, None) => self.dial_further_gateway(now),
                 (false, Some(_)) => {
                     self.further_dial = None;
+                    self.tried_gateways.clear();
                     self.set_gateway(Route::Further, None);
                 }
                 _ => {}
@@ -125,6 +132,15 @@ impl WatchTask {
         };
         debug!(service = %self.failover.service, ?route, ?report, "report on a connector");
         match report {
+            Some(report)
+                if route == Route::Further
+                    && report.state != ConnectorState::Answering
+                    && self.inquiry.is_fault_partial()
+                    && self.tried_gateways.len() < MAX_SEARCH_LENGTH =>
+            {
+                self.tried_gateways.extend(connection.gateway());
+                self.dial_further_gateway(Instant::now());
+            }
             Some(report) => {
                 if report.state != ConnectorState::Answering && route != Route::Further {
                     self.failover.client.report_silence(connection);
@@ -196,7 +212,8 @@ impl WatchTask {
         self.gateways.remove(&Route::Further);
         self.inquiry.add_gateway(now, Route::Further);
         let gateways = self.gateways.values();
-        let avoided = Vec::from_iter(gateways.filter_map(|each| each.connection.gateway()));
+        let mut avoided = self.tried_gateways.clone();
+        avoided.extend(gateways.filter_map(|each| each.connection.gateway()));
         let (dialer, sender) = (Arc::clone(&self.failover.dialer), self.sender.clone());
         let dial = async move {
             let result = dialer

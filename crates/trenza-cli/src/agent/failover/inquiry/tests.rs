@@ -328,3 +328,38 @@ fn replacements_of_the_only_live_gateway_do_not_restart_the_check() {
         (outcome.failure_ms).is_some_and(|time| time <= FAULT_MS + schedule.timeout_ms + 600)
     });
 }
+
+#[test]
+fn the_loss_of_the_gateway_that_hears_the_connector_starts_a_search_and_no_verdict() {
+    let (start, mut inquiry) = (Instant::now(), Inquiry::new(true));
+    let create_report = |state| ConnectorReport {
+        state,
+        has_alternative: state != ConnectorState::Answering,
+        is_answer: true,
+    };
+    let silence = create_report(ConnectorState::Silent { failover_in_ms: 0 });
+    for (route, report) in [
+        (Route::Primary, silence),
+        (Route::Standby, create_report(ConnectorState::Answering)),
+    ] {
+        inquiry.add_gateway(start, route);
+        inquiry.record_report(start, route, report);
+    }
+    assert_eq!(inquiry.poll_action(start), None);
+    inquiry.remove_gateway(Route::Standby);
+    let mut now = start + Duration::from_secs(10);
+    assert_eq!(
+        inquiry.poll_action(now),
+        Some(Action::Query(Route::Primary))
+    );
+    assert!(inquiry.needs_further_gateway() && inquiry.is_fault_partial());
+    inquiry.add_gateway(now, Route::Further);
+    let search_end = now + MAX_RTT;
+    while now < search_end {
+        now += QUERY_INTERVAL;
+        inquiry.record_report(now, Route::Primary, silence);
+        while let Some(action) = inquiry.poll_action(now) {
+            assert_ne!(action, Action::Fail);
+        }
+    }
+}
