@@ -146,7 +146,11 @@ impl Host {
         let (status_sender, status) = watch::channel(HostStatus::default());
         run_on_thread(async move |result_sender| {
             let mut keeper = Keeper::new(option_receiver, status_sender)?;
-            keeper.update().await?;
+            // Any other failure may come from an interface that is changing, as at boot, so it is retried.
+            match keeper.update().await {
+                Err(error @ HostError::Denied(..)) => return Err(error),
+                result => keeper.record_result(result),
+            }
             drop(result_sender.send(Ok(())));
             keeper.run().await;
             Ok(())
@@ -231,16 +235,20 @@ fn apply_once(
     build_plan: fn(&HostOptions, &kernel::State) -> Plan,
 ) -> Result<(), HostError> {
     run_on_thread(async move |_| {
-        let netlink = Netlink::open()?;
+        let (netlink, mut error) = (Netlink::open()?, HostError::Contended);
         for _ in 0..MAX_PASS_COUNT {
             let state = netlink.read_state().await?;
             let operations = build_plan(&options, &state).list_operations(&options, &state);
             if operations.is_empty() {
                 return Ok(());
             }
-            netlink.apply_operations(&operations).await?;
+            error = netlink
+                .apply_operations(&operations)
+                .await
+                .err()
+                .unwrap_or(error);
         }
-        Err(HostError::Contended)
+        Err(error)
     })
 }
 
@@ -303,12 +311,8 @@ impl Keeper {
                 return;
             }
             let start = Instant::now();
-            if let Err(error) = self.update().await.map_err(|error| error.to_string()) {
-                if self.status.borrow().error.as_ref() != Some(&error) {
-                    warn!(error, "the tunnel's routes are incomplete");
-                }
-                self.status.send_modify(|status| status.error = Some(error));
-            }
+            let result = self.update().await;
+            self.record_result(result);
             tokio::time::sleep(MIN_PAUSE.max(start.elapsed())).await;
         }
     }
@@ -324,10 +328,6 @@ impl Keeper {
                 if state.find_link(&options.interface).is_none() {
                     return Err(HostError::DeviceLost(options.interface));
                 }
-                if self.status.borrow().error.is_some() {
-                    info!("the tunnel's routes are complete");
-                }
-                self.status.send_modify(|status| status.error = None);
                 self.installed = plan;
                 return Ok(());
             }
@@ -345,6 +345,17 @@ impl Keeper {
             self.netlink.apply_operations(&operations).await?;
         }
         Err(HostError::Contended)
+    }
+
+    fn record_result(&self, result: Result<(), HostError>) {
+        let error = result.err().map(|error| error.to_string());
+        if self.status.borrow().error != error {
+            match &error {
+                Some(error) => warn!(error, "the tunnel's routes are incomplete"),
+                None => info!("the tunnel's routes are complete"),
+            }
+            self.status.send_modify(|status| status.error = error);
+        }
     }
 
     fn set_warnings(&self, warnings: Vec<String>) {

@@ -294,4 +294,26 @@ mod namespaces {
             "0\n"
         );
     }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn a_route_that_fails_at_the_start_is_named_and_retried() {
+        let router = create_router();
+        router.run_script("echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6");
+        let host = start_host(
+            &router,
+            &create_options(&["10.20.0.0/24", "fd00:20::/64"], None),
+        );
+        let status = host.get_status();
+        assert!(status.error.unwrap().contains("fd00:20::/64"));
+        assert!(
+            status.warnings[0].contains("disable_ipv6"),
+            "{:?}",
+            status.warnings
+        );
+        expect_route(&router, "10.20.0.5", "dev trenza0");
+        expect_route(&router, "fd00:20::5", REFUSED);
+        router.run_script("echo 0 > /proc/sys/net/ipv6/conf/trenza0/disable_ipv6");
+        expect_route(&router, "fd00:20::5", "dev trenza0");
+    }
 }
