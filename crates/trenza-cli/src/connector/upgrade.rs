@@ -37,7 +37,13 @@ const CHECK_ANSWER: &str = "ready to upgrade\n";
 const CONNECT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The inherited descriptors depend on these keys, and no check could try out other values.
-const RESTART_KEYS: [&str; 4] = ["listen", "metrics_listen", "state_directory", "tunnel"];
+const RESTART_KEYS: [&str; 5] = [
+    "listen",
+    "liveness_port",
+    "metrics_listen",
+    "state_directory",
+    "tunnel",
+];
 
 /// What the next program has to accept: the argument of `--check-upgrade`, in JSON.
 #[derive(Deserialize, Serialize)]

@@ -15,10 +15,21 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A feed stays on a working primary for this long, while the next connection opens its other paths.
 const MOVE_DELAY: Duration = Duration::from_millis(300);
 
+/// What the accepting process can know of a stream.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Exposure {
+    /// A relay has refused every attachment that has ended.
+    Unseen,
+    /// The same, and the session is given up. The stream opens no further attachment in it.
+    Stranded,
+    MayBeSeen,
+}
+
 pub(super) struct Router {
     /// The application's bytes at the start of each attachment.
     pub prefix: Bytes,
     pub open_time: Instant,
+    pub exposure: Exposure,
     pub max_retry_delay: Duration,
     /// `None` once the stream is ending.
     pub check: Option<RouteCheck>,
@@ -53,6 +64,7 @@ impl Router {
         Self {
             prefix,
             open_time,
+            exposure: Exposure::MayBeSeen,
             max_retry_delay: MAX_RETRY_DELAY,
             check: None,
             avoided_route: None,
@@ -87,6 +99,11 @@ impl Router {
 
     pub fn move_time(&self) -> Option<Instant> {
         self.move_time
+    }
+
+    /// The attachments that have been opened so far.
+    pub fn count_attachments(&self) -> u64 {
+        self.next_sequence
     }
 
     pub fn take_sequence(&mut self) -> u64 {

@@ -284,22 +284,42 @@ impl Client {
                 () = follow_connections => {}
                 () = run_stream => {}
             }
+            let id = driver.lock().stream.id();
             shared.drivers.lock().remove(&id);
             // The standby gateway may report the peer's end before the primary closes the session's pipe.
             let has_session_ended = matches!(
                 driver.lock().stream.error(),
                 Some(StreamError::PeerGone | StreamError::Rejected(Rejection::UnknownSession))
             );
-            if has_session_ended
-                && shared
-                    .session
-                    .send_if_modified(|state| state.invalidate_session(id.session))
-            {
-                shared.session_demand.notify_one();
+            if has_session_ended {
+                Self(shared).invalidate_session(id.session);
             }
             drop(running);
         });
         halves
+    }
+
+    /// Asks for another session, if `id` is the current one.
+    pub(super) fn invalidate_session(&self, id: SessionId) {
+        if (self.0.session).send_if_modified(|state| state.invalidate_session(id)) {
+            self.0.session_demand.notify_one();
+        }
+    }
+
+    pub(super) fn reopen_stream(&self, driver: &Driver, id: ResumableId, prefix: Bytes) {
+        let (table, mut drivers) = (
+            self.find_route_table(Some(id.session)),
+            self.0.drivers.lock(),
+        );
+        let mut state = driver.lock();
+        let previous_id = state.stream.id();
+        if state.stream.reopen(read_clock(), id, prefix) {
+            state.stream.set_route_table(table);
+            drivers.remove(&previous_id);
+            drivers.insert(id, driver.clone());
+            drop((state, drivers));
+            driver.set_connections(self.0.connections.borrow().clone());
+        }
     }
 
     /// Also forgets the tables of earlier sessions that have no streams.

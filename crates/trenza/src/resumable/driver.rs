@@ -214,7 +214,10 @@ impl State {
         reader.into_iter().chain(writer).for_each(Waker::wake);
         let confirmed_pause_end = (self.unconfirmed_pause_end)
             .take_if(|time| self.stream.poll_confirmation(*time).is_ready());
-        if confirmed_pause_end.is_some() || self.stream.poll_finished().is_ready() {
+        if confirmed_pause_end.is_some()
+            || self.stream.poll_finished().is_ready()
+            || self.stream.needs_session()
+        {
             self.end_waiters.drain(..).for_each(Waker::wake);
         }
         timeout

@@ -11,6 +11,7 @@ mod driver;
 mod halves;
 mod pause_timer;
 mod pipe;
+mod reopening;
 mod session;
 mod snapshot;
 mod wake_filter;
@@ -19,6 +20,7 @@ pub use acceptor::{AcceptError, Accepted, Acceptor, accept_distributed};
 pub use client::{Client, ClientConfig};
 pub(crate) use driver::Driver;
 pub use halves::{Receiver, Sender};
+pub use reopening::Reopener;
 pub use session::{Session, SessionError};
 pub use snapshot::{RestoredStream, SavedStream, StreamHandle};
 pub use trenza_proto::resumable::{

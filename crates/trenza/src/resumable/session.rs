@@ -30,7 +30,7 @@ static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
 /// The right to open streams to one accepting process.
 #[derive(Clone, Debug)]
 pub struct Session {
-    client: Client,
+    pub(super) client: Client,
     grant: Grant,
 }
 
@@ -115,11 +115,14 @@ impl Session {
 
     /// Opens a stream without a round trip. Each of its attachments starts with `prefix`.
     pub fn open_stream(&self, prefix: Bytes, kind: StreamKind) -> (Sender, Receiver) {
-        let id = ResumableId {
+        self.client.open_stream(self.take_stream_id(), prefix, kind)
+    }
+
+    pub(super) fn take_stream_id(&self) -> ResumableId {
+        ResumableId {
             session: self.grant.id,
             number: self.grant.next_number.fetch_add(1, Relaxed),
-        };
-        self.client.open_stream(id, prefix, kind)
+        }
     }
 }
 

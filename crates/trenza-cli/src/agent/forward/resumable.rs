@@ -1,13 +1,14 @@
 //! A forward's use of resumable streams, which it has if the gateway reaches its service through a
 //! connector.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::FutureExt;
 use tokio::time::timeout;
 use trenza::resumable::{
-    Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
+    Client, ClientConfig, Receiver, Reopener, Sender, Session, SessionError, StreamKind,
 };
 use trenza_forward::relay::tcp::ProgramSocket;
 use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
@@ -15,7 +16,7 @@ use trenza_wire::status::SessionState;
 
 use super::Forward;
 use super::feed::FeedFlow;
-use super::tcp::relay_socket;
+use super::tcp::{relay_socket, repeat_search};
 use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer, wait_for_announcement};
 use crate::agent::failover::InstanceWatch;
 use crate::config::ForwardConfig;
@@ -79,15 +80,39 @@ impl Forward {
         socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
     ) -> Result<()> {
-        let (mut sender, mut receiver, _watch) =
+        let (mut sender, mut receiver, watch) =
             self.open_resumable_stream(session, StreamKind::Bytes)?;
+        let reopener = Reopener::new(&sender);
         tokio::select! {
             biased;
             result = relay_socket(socket, &mut sender, &mut receiver, feed_flow) => result,
+            Err(error) = self.follow_sessions(&reopener, socket, watch) => {
+                sender.reset(0);
+                Err(error)
+            }
             () = self.shutdown.cancelled() => {
                 sender.reset(0);
                 bail!(SHUTDOWN_REASON)
             }
+        }
+    }
+
+    /// Reopens a stream whose connector has ended without seeing it, as during an outage of the vehicle.
+    async fn follow_sessions(
+        &self,
+        reopener: &Reopener,
+        socket: &ProgramSocket,
+        mut watch: Arc<InstanceWatch>,
+    ) -> Result<Infallible> {
+        loop {
+            reopener.wait_for_session_end(&self.client).await;
+            drop(watch);
+            // Boxed so that the task of an idle connection keeps no room for it.
+            let session = Box::pin(repeat_search(socket, || self.find_session())).await?;
+            let session = session.context("the service is no longer behind a connector")?;
+            let (instance, prefix) = self.encode_attach_prefix(&session)?;
+            let id = reopener.reopen_stream(&session, prefix.into());
+            watch = self.failover.watch_instance(instance, Some(id.session));
         }
     }
 
@@ -126,6 +151,14 @@ impl Forward {
         kind: StreamKind,
     ) -> Result<(Sender, Receiver, Arc<InstanceWatch>)> {
         ensure!(!self.shutdown.is_cancelled(), SHUTDOWN_REASON);
+        let (instance, prefix) = self.encode_attach_prefix(session)?;
+        let (sender, receiver) = session.open_stream(prefix.into(), kind);
+        let watch = (self.failover).watch_instance(instance, Some(sender.id().session));
+        Ok((sender, receiver, watch))
+    }
+
+    /// Also returns the process that has issued `session`.
+    fn encode_attach_prefix(&self, session: &Session) -> Result<(InstanceId, Vec<u8>)> {
         let instance = (session.label().try_into().map(InstanceId))
             .context("the session's label is no instance ID")?;
         let prefix = encode_message(&Request::Attach {
@@ -133,8 +166,6 @@ impl Forward {
             class: self.config.class,
             instance,
         })?;
-        let (sender, receiver) = session.open_stream(prefix.into(), kind);
-        let watch = (self.failover).watch_instance(instance, Some(sender.id().session));
-        Ok((sender, receiver, watch))
+        Ok((instance, prefix))
     }
 }

@@ -68,34 +68,38 @@ impl Forward {
         result.inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
     }
 
-    /// Awaits `find_route`, again after each of its timeouts if the client has sent a complete
-    /// message. Fails if the client aborts, so that its connection never reaches the service.
+    /// Like [`repeat_search`], but fails if the client aborts, so that its connection never reaches the service.
     async fn wait_for_route<T, F: Future<Output = Result<T>>>(
         &self,
         socket: &ProgramSocket,
         find_route: impl Fn() -> F,
     ) -> Result<T> {
-        let repeat_search = async {
-            let start = Instant::now();
-            loop {
-                let attempt_start = Instant::now();
-                match find_route().await {
-                    Err(_)
-                        if attempt_start.elapsed() >= ACQUIRE_TIMEOUT
-                            && start.elapsed() < MESSAGE_TIMEOUT
-                            && socket.has_complete_message() => {}
-                    result => return result,
-                }
-            }
-        };
         let route = tokio::select! {
             biased;
-            result = repeat_search => result?,
+            result = repeat_search(socket, find_route) => result?,
             error = socket.wait_for_abort() => return Err(error.into()),
             () = self.shutdown.cancelled() => bail!(AGENT_STOP_REASON),
         };
         socket.check_for_abort().await?;
         Ok(route)
+    }
+}
+
+/// Awaits `find_route`, again after each of its timeouts if the client has sent a complete message.
+pub(super) async fn repeat_search<T, F: Future<Output = Result<T>>>(
+    socket: &ProgramSocket,
+    find_route: impl Fn() -> F,
+) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        let attempt_start = Instant::now();
+        match find_route().await {
+            Err(_)
+                if attempt_start.elapsed() >= ACQUIRE_TIMEOUT
+                    && start.elapsed() < MESSAGE_TIMEOUT
+                    && socket.has_complete_message() => {}
+            result => return result,
+        }
     }
 }
 

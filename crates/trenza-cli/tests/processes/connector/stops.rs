@@ -6,11 +6,11 @@ use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use rustix::process::Signal;
-use trenza_emulator::LinkConfig;
+use trenza_emulator::{Direction, LinkConfig};
 use trenza_testbed::{LinkSpec, Node, Service, Testbed, TestbedConfig};
 
 use crate::operations::{assert_read_reset, assert_successful_exit, generate_bytes, wait_until};
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, set_outages};
 
 /// Its link has an RTT of 300 ms, so many messages are in transit.
 fn start_distant_testbed(connector_count: usize) -> Testbed {
@@ -98,6 +98,39 @@ fn a_restart_of_the_only_connector_loses_no_message() {
 #[test]
 fn a_rolling_restart_of_connectors_loses_no_message() {
     check_rolling_restart(2);
+}
+
+#[test]
+fn messages_of_an_outage_survive_a_restart_of_the_connector() {
+    let mut testbed = start_distant_testbed(1);
+    for outage_s in [0, 12] {
+        let previous = testbed.connect(0, Service::Monitor).unwrap();
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        let mut expected = [10, 1000, 200_000].map(generate_bytes);
+        expected
+            .iter()
+            .for_each(|each| send_message(&testbed, each));
+        testbed
+            .dial(0, Service::Monitor)
+            .unwrap()
+            .write_all(b"sample")
+            .unwrap();
+        restart_node(&mut testbed.connectors[0]);
+        sleep(Duration::from_secs(outage_s));
+        set_outages(&mut testbed, &[0], &[]);
+
+        let mut messages = [(); 3].map(|()| receive_message(&testbed));
+        [&mut expected, &mut messages]
+            .into_iter()
+            .for_each(|each| each.sort());
+        assert!(messages == expected);
+        assert_eq!(
+            std::io::read_to_string(testbed.accept(Service::Monitor).unwrap()).unwrap(),
+            "sample"
+        );
+        // The previous connector has seen this one.
+        assert_read_reset(&previous.client);
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::resumable::attachment::Attachment;
 use crate::resumable::backlog::Backlog;
 use crate::resumable::detector::Detector;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::routing::Exposure;
 use crate::resumable::{
     Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, PipeError, Pipes, Rejection, RouteId,
     Routes, StreamError,
@@ -75,6 +76,10 @@ impl<P> Stream<P> {
     /// Client: fails the stream with `error` because no relay reaches its peer. That may only be
     /// paused, and must then learn of the failure.
     pub fn fail_unreachable(&mut self, error: StreamError) {
+        self.strand_message();
+        if self.is_stranded() {
+            return;
+        }
         self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)));
         (self.router.iter_mut())
             .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
@@ -108,7 +113,8 @@ impl<P> Stream<P> {
     }
 
     pub(super) fn find_missing_route(&self) -> Option<(Instant, RouteId)> {
-        let needs_peer = matches!(self.phase, Phase::Open | Phase::Ending(_));
+        let needs_peer =
+            matches!(self.phase, Phase::Open | Phase::Ending(_)) && !self.is_stranded();
         self.router
             .as_ref()
             .filter(|_| needs_peer)?
@@ -127,6 +133,7 @@ impl<P> Stream<P> {
     /// Returns the attachment's pipe, which the caller closes.
     pub(super) fn remove_attachment(&mut self, now: Instant, index: usize) -> P {
         let attachment = self.attachments.remove(index);
+        (self.router.iter_mut()).for_each(|router| router.exposure = Exposure::MayBeSeen);
         if let (Some(router), Some(route)) = (&mut self.router, attachment.route)
             && !attachment.is_report_only
         {
@@ -143,7 +150,7 @@ impl<P> Stream<P> {
         error: PipeError,
     ) {
         let was_established = self.attachments[index].is_established;
-        self.close_attachment(now, pipes, index);
+        self.close_failed_attachment(now, pipes, index, error);
         if let PipeError::StreamReset(code) = error {
             // The peer waits for an answer on another attachment.
             return self.fail(StreamError::Reset(code), Phase::Ending(Frame::Reset(code)));
@@ -152,7 +159,7 @@ impl<P> Stream<P> {
             self.last_pipe_failure = Some(now);
         }
         // A relay's error code is ignored while another attachment works.
-        if self.is_attached() {
+        if self.is_attached() || self.is_stranded() {
             return;
         }
         // A further gateway may still reach the peer.
@@ -264,7 +271,7 @@ impl<P> Stream<P> {
         deadline
     }
 
-    fn is_attached(&self) -> bool {
+    pub(super) fn is_attached(&self) -> bool {
         self.attachments
             .iter()
             .any(|attachment| attachment.is_established)

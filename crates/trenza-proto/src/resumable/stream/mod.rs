@@ -7,6 +7,7 @@ mod hedges;
 mod input;
 mod output;
 mod probing;
+mod reopening;
 mod report_attachment;
 mod snapshot;
 
