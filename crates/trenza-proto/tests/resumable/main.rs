@@ -9,6 +9,7 @@ mod frames;
 mod hedging;
 mod merge;
 mod network;
+mod reopening;
 mod resets;
 mod schedules;
 mod sessions;

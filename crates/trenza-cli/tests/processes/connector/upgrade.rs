@@ -86,7 +86,8 @@ fn feeds_and_transfers_continue_through_upgrades_in_one_process() {
         let process = testbed.connectors[0].process.as_ref().unwrap();
         (std::fs::read_dir(format!("/proc/{}/fd", process.0.id())).unwrap()).count()
     };
-    let descriptor_count = count_descriptors(&testbed);
+    // A gateway's connection to the liveness port may still be missing.
+    let descriptor_count = count_descriptors(&testbed) + testbed.gateways.len();
     for workers in [2, 1, 4, 3, 2, 2, 2, 2] {
         (testbed.connectors[0].merge_config(toml! { workers = workers })).unwrap();
         upgrade_connector(&testbed);
