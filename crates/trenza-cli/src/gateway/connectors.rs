@@ -154,7 +154,7 @@ impl ConnectorServices {
             drop(service);
             // The end of this stream makes the agent ask for a session again.
             return tokio::select! {
-                result = pipe::join_streams(stream, &mut relayed, &counters, None) => result,
+                result = pipe::join_streams(stream, &mut relayed, &counters, None, false) => result,
                 // The session's open streams stay on `connector`.
                 () = self.wait_for_better_connector(&name, &vehicle.name, &connector, index) => Ok(()),
             };
@@ -193,8 +193,15 @@ impl ConnectorServices {
             reply_expiry = (request.carries_replies())
                 .then(|| Box::new(ReplyExpiry::new(&request, connection)));
         }
-        let result =
-            pipe::join_streams(stream, &mut relayed, &service.counters, reply_expiry).await;
+        let is_feed = !is_plain && class == ClassName::Realtime;
+        let result = pipe::join_streams(
+            stream,
+            &mut relayed,
+            &service.counters,
+            reply_expiry,
+            is_feed,
+        )
+        .await;
         // An attachment always ends in an abort, which says nothing about its resumable stream.
         record.finish(if is_plain { result } else { Ok(()) })
     }

@@ -8,6 +8,7 @@ use trenza::{ConnectionError, RecvStream, SendStream, StreamSink};
 use trenza_forward::relay::TrafficCounters;
 use trenza_forward::relay::stream::{ByteReceiver, confirm_stream};
 use trenza_proto::resumable::STREAM_RESET_CODES;
+use trenza_wire::connector::CLOSE_CODE_UPGRADING;
 use trenza_wire::protocol::{Stream, find_error_code, is_agent_stop};
 
 use super::plain_udp::ReplyExpiry;
@@ -27,11 +28,15 @@ impl<S: StreamSink> StreamSink for CountingSink<S> {
 }
 
 /// Relays both directions to their ends. A failure aborts both streams, with the peer's code.
+///
+/// The connector's upgrade instead finishes a `realtime` attachment, which its agent takes for an abort.
+/// A FIN gets a copy on the second link, whereas the repair of a lost reset takes a probe timeout.
 pub async fn join_streams(
     vehicle: &mut Stream,
     connector: &mut Stream,
     counters: &Arc<TrafficCounters>,
     reply_expiry: Option<Box<ReplyExpiry>>,
+    is_realtime_attachment: bool,
 ) -> Result<()> {
     let result = tokio::try_join!(
         copy_bytes(
@@ -49,6 +54,15 @@ pub async fn join_streams(
             reply_expiry
         ),
     );
+    if is_realtime_attachment
+        && let Some(ConnectionError::PeerApplication {
+            code: CLOSE_CODE_UPGRADING,
+            ..
+        }) = connector.receive.connection().close_reason()
+    {
+        vehicle.receive.stop(0);
+        return Ok(vehicle.send.finish()?);
+    }
     if let Err(error) = &result {
         let code = match vehicle.receive.connection().close_reason() {
             // The connector would otherwise wait for another attachment for as long again.
