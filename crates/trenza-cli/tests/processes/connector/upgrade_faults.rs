@@ -1,7 +1,7 @@
 //! An upgrade that is refused, fails, or is interrupted by a signal.
 
 use std::io::ErrorKind;
-use std::os::unix::fs::{PermissionsExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread::sleep;
@@ -18,9 +18,10 @@ use crate::operations::{
 };
 use crate::support::PROGRAM;
 
+/// Another test's child could inherit a descriptor of this process, and cause ETXTBSY at the `execve`.
 fn write_script(path: &Path, text: &str) {
-    std::fs::write(path, text).unwrap();
-    std::fs::set_permissions(path, PermissionsExt::from_mode(0o755)).unwrap();
+    let command = r#"printf %s "$1" > "$0" && chmod 755 "$0""#;
+    run_successfully(Command::new("sh").args(["-c", command]).arg(path).arg(text));
 }
 
 /// A testbed whose connector runs from a path that the test can replace.
