@@ -22,7 +22,7 @@ use crate::Connection;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How often a pending request checks whether its connection has stalled.
-const DETOUR_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const DETOUR_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Tells the accepting end that the sessions of an earlier process are abandoned.
 static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
@@ -189,7 +189,6 @@ impl SessionManager {
                 |connections: &Connections| connections.primary.as_ref().map(Connection::id) != id;
             let other = demand.connection.lock().take();
             let find_detour = wait_for_detour(self.state.subscribe(), connections.clone());
-            let has_detour = other.is_some();
             let keep_session = async {
                 if let Some(other) = other.filter(|other| Some(other.id()) != id) {
                     tokio::select! {
@@ -197,14 +196,19 @@ impl SessionManager {
                         () = other.draining() => {}
                     }
                 }
-                if let Some(primary) = &primary {
-                    self.keep_session(primary).await;
+                let keep_on_primary = async {
+                    if let Some(primary) = &primary {
+                        self.keep_session(primary).await;
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    standby = keep_on_primary => standby,
+                    Some(standby) = find_detour => standby,
                 }
-                std::future::pending().await
             };
             tokio::select! {
-                () = keep_session => {}
-                Some(standby) = find_detour, if !has_detour => *demand.connection.lock() = Some(standby),
+                standby = keep_session => *demand.connection.lock() = Some(standby),
                 () = demand.notify.notified() => {}
                 true = async { connections.wait_for(is_replaced).await.is_ok() } => {}
             }

@@ -20,8 +20,8 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(120);
 const ROUND_TRIP_COUNT: usize = 3;
 /// The last check begins this long before `failover_timeout_ms` ends, so that it adds no delay.
 const LEAD_TIME: Duration = Duration::from_millis(300);
-/// A query that took longer has probably spanned an outage.
-const MAX_RTT: Duration = Duration::from_secs(2);
+/// The longest wait for one gateway's answer. It covers a pause of 1.5 s.
+const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Identifies one of the vehicle's gateways within an inquiry.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -78,8 +78,8 @@ struct Gateway {
     pending_query_times: VecDeque<Instant>,
     /// When the latest answered query was sent.
     answered_query_time: Option<Instant>,
-    /// Of the latest query since a gateway began to report a fault.
-    rtt: Duration,
+    /// How long its answer may take, by what it has done since a gateway began to report a fault.
+    answer_timeout: Duration,
     /// A gateway that gives no reports may be relaying the streams.
     lacks_reports: bool,
 }
@@ -144,7 +144,11 @@ impl Inquiry {
         let gateway = Gateway {
             report: previous.and_then(|previous| previous.report),
             pending_query_times: [now].into(),
-            rtt: if is_search { MAX_RTT } else { Duration::ZERO },
+            answer_timeout: if is_search {
+                MAX_ANSWER_TIMEOUT
+            } else {
+                Duration::ZERO
+            },
             ..Gateway::default()
         };
         self.gateways.insert(route, gateway);
@@ -213,7 +217,13 @@ impl Inquiry {
                 }
                 _ => {}
             }
-            gateway.rtt = MAX_RTT.min(now - time);
+            gateway.answer_timeout = MAX_ANSWER_TIMEOUT.min(now - time);
+        } else if report.state != ConnectorState::Answering {
+            gateway.answer_timeout = gateway.answer_timeout.min(QUERY_INTERVAL);
+        }
+        // Once it has heard the connector during another's fault, its own short pause resets nothing.
+        if report.state == ConnectorState::Answering {
+            gateway.answer_timeout = MAX_ANSWER_TIMEOUT;
         }
     }
 
@@ -286,7 +296,8 @@ impl Inquiry {
             self.is_fault_partial &= self.gateways.len() < 2
                 || (self.gateways.values()).any(|gateway| gateway.report.is_none());
             self.goal = None;
-            (self.gateways.values_mut()).for_each(|gateway| gateway.rtt = Duration::ZERO);
+            (self.gateways.values_mut())
+                .for_each(|gateway| gateway.answer_timeout = Duration::ZERO);
             return None;
         }
         // Each report moves the check's time by its jitter, which must not end a running check.
@@ -309,8 +320,9 @@ impl Inquiry {
     fn list_reachable(&self) -> impl Iterator<Item = (Route, &Gateway)> + Clone {
         let [latest, .., earliest] = self.round_trips.map(|each| Some(each?.0));
         let is_outpaced = move |gateway: &Gateway| {
-            (gateway.pending_query_times.front())
-                .is_some_and(|&time| earliest >= Some(time) && latest >= Some(time + gateway.rtt))
+            (gateway.pending_query_times.front()).is_some_and(|&time| {
+                earliest >= Some(time) && latest >= Some(time + gateway.answer_timeout)
+            })
         };
         (self.gateways.iter())
             .filter(move |(_, gateway)| !is_outpaced(gateway))

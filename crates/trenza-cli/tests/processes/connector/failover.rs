@@ -62,6 +62,7 @@ fn measure_site_loss(testbed: &mut Testbed) -> Duration {
     assert_read_reset(&old.client);
     let new = testbed.connect(0, Service::Monitor).unwrap();
     let duration = start.elapsed();
+    println!("back after {duration:?}");
     assert_ne!(new.gateway_index, old.gateway_index);
     // A connector that was only paused learns of the reset.
     let connector = &testbed.connectors[old.gateway_index];

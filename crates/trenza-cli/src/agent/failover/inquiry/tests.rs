@@ -354,7 +354,7 @@ fn the_loss_of_the_gateway_that_hears_the_connector_starts_a_search_and_no_verdi
     );
     assert!(inquiry.needs_further_gateway() && inquiry.is_fault_partial());
     inquiry.add_gateway(now, Route::Further);
-    let search_end = now + MAX_RTT;
+    let search_end = now + MAX_ANSWER_TIMEOUT;
     while now < search_end {
         now += QUERY_INTERVAL;
         inquiry.record_report(now, Route::Primary, silence);
