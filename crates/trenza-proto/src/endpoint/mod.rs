@@ -13,6 +13,7 @@ mod handshake_queue;
 mod identities;
 mod isolation;
 mod modem;
+mod move_pacing;
 mod node_usage;
 mod notification;
 mod prefetch;

@@ -382,11 +382,16 @@ impl RouteCheck {
             let hop = pipes.get_hop_status(&other.pipe);
             let is_overloaded = hop.is_some_and(|hop| hop.is_overloaded);
             if let Some(offset) = other.detector.get_request_offset() {
-                let start = (comparison.start_time)
-                    .max(other.last_request)
-                    .max(other.last_received_data);
-                is_waiting |= now < start + self.get_timeout() || is_overloaded;
-                has_working_link |= hop.is_some_and(|hop| has_passed_hop(hop, offset));
+                let input_time = other
+                    .route
+                    .map(|id| self.member.get_activity(id).input_time);
+                let start = (comparison.start_time.max(other.last_request))
+                    .max(input_time.unwrap_or_default());
+                let has_passed = hop.is_some_and(|hop| has_passed_hop(hop, offset));
+                let is_queued =
+                    !has_passed && hop.is_some_and(|hop| hop.overdue_duration < SILENCE_MARGIN);
+                is_waiting |= now < start + self.get_timeout() || is_queued || is_overloaded;
+                has_working_link |= has_passed;
                 continue;
             }
             is_waiting = true;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::attachment::{Attachment, find_primary};
 use super::route_check::RouteCheck;
-use super::{RouteId, Routes};
+use super::{Pipes, RouteId, Routes};
 use crate::Instant;
 
 /// The wait after a pipe could not be opened, or ended before the peer answered on it.
@@ -14,6 +14,20 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A feed stays on a working primary for this long, while the next connection opens its other paths.
 const MOVE_DELAY: Duration = Duration::from_millis(300);
+/// A stream pauses for its move on a link with this much queue. On any other, it repeats the bytes of one
+/// round trip instead, which adds no age.
+const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// A planned move waits this long for the old attachment to confirm its bytes.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A planned move from a working primary to a better attachment that is already established.
+#[derive(Clone, Copy)]
+struct Handover {
+    /// The stream moves once the old attachment has answered a request from this time or later.
+    request_time: Instant,
+    /// Whether new bytes wait from `request_time` on, so that none is sent twice.
+    pauses_data: bool,
+}
 
 /// What the accepting process can know of a stream.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -48,8 +62,7 @@ pub(super) struct Router {
     uses_standby: bool,
     next_sequence: u64,
     epoch: u64,
-    /// When the stream moves to a better attachment that is already established.
-    move_time: Option<Instant>,
+    handover: Option<Handover>,
 }
 
 #[derive(Clone, Copy)]
@@ -76,7 +89,7 @@ impl Router {
             uses_standby,
             next_sequence: 0,
             epoch: 0,
-            move_time: None,
+            handover: None,
         }
     }
 
@@ -97,8 +110,22 @@ impl Router {
         self.targets[0].map(|target| target.route)
     }
 
-    pub fn move_time(&self) -> Option<Instant> {
-        self.move_time
+    pub fn is_moving(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    /// Whether new bytes wait for the end of a planned move.
+    pub fn is_data_paused(&self, now: Instant) -> bool {
+        (self.handover).is_some_and(|handover| handover.pauses_data && handover.request_time <= now)
+    }
+
+    /// When a planned move takes its next step without an event.
+    pub fn compute_move_time(&self, now: Instant) -> Instant {
+        self.handover
+            .map_or(Instant::NEVER, |handover| match handover.request_time {
+                time if time > now => time,
+                time => time + HANDOVER_TIMEOUT,
+            })
     }
 
     /// The attachments that have been opened so far.
@@ -174,7 +201,13 @@ impl Router {
 
     /// Gives the highest epoch to the best attachment, and returns whether the stream has moved. A
     /// working attachment stays the primary until the peer has answered on its replacement.
-    pub fn update_primary<P>(&mut self, now: Instant, attachments: &mut [Attachment<P>]) -> bool {
+    pub fn update_primary<P>(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        attachments: &mut [Attachment<P>],
+        confirmed_position: u64,
+    ) -> bool {
         let is_current = |attachment: &Attachment<P>| attachment.epoch > 0;
         let rank = |attachment: &Attachment<P>| {
             let is_preferred = self.find_rank(attachment) == Some(0);
@@ -188,19 +221,18 @@ impl Router {
         };
         let best = (0..attachments.len()).max_by_key(|&index| rank(&attachments[index]));
         let Some(best) = best.filter(|&index| !is_current(&attachments[index])) else {
-            self.move_time = None;
+            self.handover = None;
             return false;
         };
         let is_working = |attachment: &Attachment<P>| {
             is_current(attachment) && attachment.is_established && !attachment.detector.is_overdue()
         };
-        if self.uses_standby
-            && attachments.iter().any(is_working)
-            && now < *self.move_time.get_or_insert(now + MOVE_DELAY)
+        if let Some(old) = attachments.iter_mut().find(|each| is_working(each))
+            && !self.advance_handover(now, pipes, old, confirmed_position)
         {
             return false;
         }
-        self.move_time = None;
+        self.handover = None;
         attachments
             .iter_mut()
             .for_each(|attachment| attachment.epoch = 0);
@@ -208,7 +240,40 @@ impl Router {
         let primary = &mut attachments[best];
         (primary.epoch, primary.is_verified, primary.needs_probe) = (self.epoch, false, true);
         primary.is_role_confirmed = false;
+        // With this report, the peer repeats only what is still in flight.
+        primary.report_time = now;
         self.epoch > 1
+    }
+
+    /// Returns whether the stream may leave `old`, which works.
+    fn advance_handover<P>(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        old: &mut Attachment<P>,
+        confirmed_position: u64,
+    ) -> bool {
+        let handover = self.handover.get_or_insert_with(|| {
+            let hop = pipes.get_hop_status(&old.pipe);
+            let rtt = hop.map_or(Duration::ZERO, |hop| hop.rtt);
+            let has_queue = hop.is_some_and(|hop| hop.rtt > hop.min_rtt + BUSY_QUEUE_DELAY);
+            Handover {
+                request_time: now + MOVE_DELAY.saturating_sub(rtt) * u32::from(self.uses_standby),
+                pauses_data: has_queue,
+            }
+        });
+        if now < handover.request_time {
+            return false;
+        }
+        if !self.uses_standby && !handover.pauses_data {
+            // The answer on the new attachment was a fresh report.
+            return true;
+        }
+        let is_answered = old.last_request >= handover.request_time && !old.detector.has_request();
+        old.needs_probe |= old.last_request < handover.request_time;
+        is_answered
+            || old.sent_position() <= confirmed_position
+            || now >= handover.request_time + HANDOVER_TIMEOUT
     }
 
     /// The index of an attachment that the primary has replaced in both directions.

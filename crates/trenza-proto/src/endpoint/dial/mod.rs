@@ -18,6 +18,7 @@ use self::refusals::Refusals;
 use self::window::DialWindow;
 use super::client::Client;
 use super::directory::{Directory, Gateways, SharedAddress};
+use super::move_pacing::MovePacer;
 use super::{Core, Endpoint, Role};
 use crate::link::{LinkHealth, PeerId};
 use crate::{
@@ -90,6 +91,7 @@ pub(super) struct Dials {
     active: Vec<Dial>,
     next_id: u64,
     window: DialWindow,
+    pacer: MovePacer,
     pub(super) refusals: Refusals,
     /// From the latest handshake, in seconds since 1970, until the endpoint's owner takes it.
     confirmed_time: Option<u64>,
@@ -338,10 +340,15 @@ impl Client {
                 .iter()
                 .filter(|dial| dial.follows_primary() && self.has_precedence(dial.class, class))
                 .count();
-            while count < limit
-                && let Some(dial) = self.dials.waiting[class.index()].pop_front()
-            {
-                self.dials.active.push(dial);
+            while count < limit && !self.dials.waiting[class.index()].is_empty() {
+                let waiting_count = self.dials.waiting.iter().map(VecDeque::len).sum();
+                let start_time = self.dials.pacer.compute_start_time(core, waiting_count);
+                if start_time > now {
+                    deadline = deadline.min(start_time);
+                    break;
+                }
+                self.dials.pacer.record_start(core);
+                (self.dials.active).extend(self.dials.waiting[class.index()].pop_front());
                 count += 1;
             }
             deadline = deadline.min(

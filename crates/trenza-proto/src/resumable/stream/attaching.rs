@@ -92,11 +92,14 @@ impl<P> Stream<P> {
         while let Some((_, route)) = self.find_missing_route().filter(|(time, _)| *time <= now) {
             self.open_attachment(now, pipes, route);
         }
-        if self
-            .router
-            .as_mut()
-            .is_some_and(|router| router.update_primary(now, &mut self.attachments))
-        {
+        if self.router.as_mut().is_some_and(|router| {
+            router.update_primary(
+                now,
+                pipes,
+                &mut self.attachments,
+                self.send.confirmed_position(),
+            )
+        }) {
             self.budget.counters.move_count.fetch_add(1, Relaxed);
         }
         while let Some(index) = self

@@ -24,6 +24,8 @@ const BACKLOG_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// On a metered link, a report follows this long after a standby's request or answer. Its packet repeats
 /// the previous one, whose loss would cost a failover another round trip.
 const REPETITION_DELAY: Duration = Duration::from_millis(50);
+/// The primary's link status holds for this long against a later one of the standby.
+const MAX_STATUS_AGE: Duration = Duration::from_secs(1);
 /// A distributed stream has no hop behind the gateway, so fewer bytes than this need no early report.
 const MIN_REPORTED_BYTES: u64 = 2000;
 /// The RTT that an expiry allows for before there is a sample. It covers a satellite link.
@@ -72,7 +74,10 @@ impl<P> Stream<P> {
         let retry_time = self
             .find_missing_route()
             .map_or(Instant::NEVER, |(time, _)| time);
-        let move_time = self.router.as_ref().and_then(|router| router.move_time());
+        let move_time = self
+            .router
+            .as_ref()
+            .map(|router| router.compute_move_time(now));
         output_timeout
             .min(lifetime_timeout)
             .min(retry_time)
@@ -158,16 +163,16 @@ impl<P> Stream<P> {
         Some(primary.detector.compute_deadline() + delay)
     }
 
-    /// Client: follows the link of the attachment that was acknowledged last, since an idle one's is stale.
+    /// Client: follows the link of the primary, unless its status is stale. The standby's gateway may be on
+    /// another link, and each change of the role costs a frame whose acknowledgment would change it back.
     fn update_metered(&mut self) {
-        let detectors = self
-            .attachments
-            .iter()
-            .map(|attachment| &attachment.detector);
+        let rank = |attachment: &&Attachment<P>| {
+            let is_current = attachment.epoch > 0 && !attachment.detector.is_overdue();
+            attachment.detector.hop_time() + MAX_STATUS_AGE * u32::from(is_current)
+        };
+        let latest = self.attachments.iter().max_by_key(rank);
         if self.router.is_some()
-            && let Some(hop) = detectors
-                .max_by_key(|detector| detector.hop_time())
-                .and_then(|detector| detector.hop())
+            && let Some(hop) = latest.and_then(|attachment| attachment.detector.hop())
         {
             self.is_metered = hop.is_metered;
         }
@@ -229,7 +234,8 @@ impl<P> Stream<P> {
         let was_answer_due = attachment.is_answer_due;
         attachment.queue_report(now, &mut self.receive);
         let has_answered = was_answer_due && !attachment.is_answer_due;
-        if selection.primary == Some(index) {
+        let is_paused = (self.router.as_ref()).is_some_and(|router| router.is_data_paused(now));
+        if selection.primary == Some(index) && !is_paused {
             self.queue_data(now, index);
         } else if selection.hedge == Some(index) && self.budget.get_hedge_time() <= now {
             let length = self.queue_data(now, index);

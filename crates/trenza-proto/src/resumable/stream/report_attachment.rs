@@ -54,7 +54,7 @@ impl<P> Stream<P> {
         if self.backlog.is_some()
             && self.phase == Phase::Open
             && self.hedger.mode() == Hedging::Delayed
-            && (self.router.as_ref()).is_some_and(|router| router.move_time().is_none())
+            && (self.router.as_ref()).is_some_and(|router| !router.is_moving())
             && !self.hedger.has_replacement()
             && self.attachments.len() == 2
             && let Some(index) = find_primary(&self.attachments)
