@@ -60,6 +60,8 @@ pub(super) struct Interface {
     pub(super) address_check: Option<AddressCheck>,
     /// The address epoch of its link to the primary gateway, and when that link last started to work.
     pub(super) link_version: (u8, Instant),
+    /// When it may next ask several gateways at once for an echo.
+    pub(super) next_sweep_time: Instant,
 }
 
 pub(super) struct Client {

@@ -248,7 +248,8 @@ impl Detector {
             .retain(|(_, offset)| *offset > status.acknowledged_offset);
         self.is_hop_suspected = status.is_suspected;
         // A suspected gateway may still answer on a backup link, which need not carry the pipe's class.
-        if !status.is_suspected {
+        // A long link also still delivers the answers from before a failure.
+        if !status.is_suspected && status.overdue_duration.is_zero() {
             self.last_hop_progress = now - status.silence;
         }
         // A dead gateway's status would say that the vehicle is on its backup link.

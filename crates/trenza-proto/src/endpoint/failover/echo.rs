@@ -2,6 +2,9 @@
 //!
 //! A handshake is too large to repeat often, because a modem without coverage may queue it. An echo request
 //! has 22 bytes. Its reply proves nothing, and only starts a handshake at once, with a known RTT.
+//!
+//! Gateways often fail together, so an interface on which every connected one is overdue asks several
+//! others at once. A site's loss then costs one round trip more than a handshake.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -10,8 +13,8 @@ use rand::RngExt;
 
 use crate::endpoint::client::Client;
 use crate::endpoint::{Core, Endpoint, Role};
-use crate::link::PeerId;
-use crate::{FourTuple, Instant};
+use crate::link::{LinkHealth, PeerId};
+use crate::{FourTuple, Instant, InterfaceId};
 
 /// A short header, and the start of a connection ID that QUIC-LB marks as unroutable.
 const PREFIX: &[u8; 13] = b"\x40\xfftrenza echo";
@@ -22,6 +25,13 @@ const GATEWAY_INTERVAL: Duration = Duration::from_millis(400);
 const START_DELAY: Duration = Duration::from_millis(800);
 /// After a loss of coverage, a connected gateway answers within this time of a reply.
 const DIAL_DELAY: Duration = Duration::from_millis(250);
+/// The same after a sweep, which follows the probes of the connected gateways at once.
+const SWEEP_DIAL_DELAY: Duration = Duration::from_millis(100);
+/// A sweep asks this many gateways, and an interface has at most one in the interval.
+const SWEEP_GATEWAY_COUNT: usize = 8;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// This many of the gateways that reply are dialled, so that one lost packet costs no timeout.
+const MAX_REPLY_COUNT: usize = 2;
 /// Covers an RTT of about 10 s with two interfaces.
 const MAX_PENDING_REQUESTS: usize = 128;
 
@@ -33,6 +43,7 @@ pub(in crate::endpoint) struct EchoRequest {
     pub gateway: PeerId,
     pub route: FourTuple,
     pub time: Instant,
+    is_sweep: bool,
 }
 
 /// Exists while a dial or a search waits for any gateway.
@@ -40,8 +51,9 @@ pub(in crate::endpoint) struct EchoProber {
     next_request_time: Instant,
     request_count: usize,
     requests: VecDeque<EchoRequest>,
-    /// The request and the time of a reply that no handshake has followed yet.
-    reply: Option<(EchoRequest, Instant)>,
+    /// The request and the time of each reply that no handshake has followed yet, from different gateways.
+    replies: Vec<(EchoRequest, Instant)>,
+    swept_interfaces: Vec<InterfaceId>,
 }
 
 impl Client {
@@ -59,20 +71,61 @@ impl Client {
             next_request_time: now + START_DELAY,
             request_count: 0,
             requests: VecDeque::new(),
-            reply: None,
+            replies: Vec::new(),
+            swept_interfaces: Vec::new(),
         });
         if prober.next_request_time <= now {
             self.send_echo_requests(core, &mut prober, has_waiting_dial);
         }
-        let delay = DIAL_DELAY * u32::from(self.search.is_needed());
-        if let Some((request, time)) = prober.reply.take_if(|(_, time)| *time + delay <= now) {
+        self.sweep_gateways(core, &mut prober);
+        let dial_time = prober
+            .replies
+            .first()
+            .map_or(Instant::NEVER, |(request, time)| match request.is_sweep {
+                true => *time + SWEEP_DIAL_DELAY,
+                false => *time + DIAL_DELAY * u32::from(self.search.is_needed()),
+            });
+        if dial_time > now {
+            return dial_time.min(self.echo_prober.insert(prober).next_request_time);
+        }
+        for (request, time) in prober.replies.drain(..) {
             self.resume_search(now, request.gateway, request.route.interface);
             self.retry_route(core, request, time - request.time);
         }
-        let dial_time = prober
-            .reply
-            .map_or(Instant::NEVER, |(_, time)| time + delay);
-        dial_time.min(self.echo_prober.insert(prober).next_request_time)
+        self.echo_prober.insert(prober).next_request_time
+    }
+
+    /// Asks the best unconnected gateways once on each interface on which all connected ones are overdue.
+    /// A gateway's report of an overload explains that silence, and handshakes would spread the overload.
+    fn sweep_gateways(&mut self, core: &mut Core, prober: &mut EchoProber) {
+        let now = core.context.now;
+        if !self.search.has_started() || self.standby.gateway().is_none() {
+            return;
+        }
+        for (interface, policy) in Vec::from_iter(self.list_active_interfaces()) {
+            let links = core.context.links.iter().map(|(_, link)| link);
+            let mut links = links.filter(|link| {
+                link.route().interface == interface && core.has_established_member(link.peer())
+            });
+            let is_overdue = links.all(|link| {
+                // An idle backup link to the standby's gateway is too rarely probed to tell.
+                let is_stale = policy.backup && Some(link.peer()) != self.directory.primary();
+                (is_stale || link.health.state() != LinkHealth::Healthy)
+                    && !link.overload.was_recently_severe(now)
+            });
+            drop(links);
+            let sweep_time = &mut self.interfaces[usize::from(interface.0)].next_sweep_time;
+            if !is_overdue || now < *sweep_time || prober.swept_interfaces.contains(&interface) {
+                continue;
+            }
+            *sweep_time = now + SWEEP_INTERVAL;
+            prober.swept_interfaces.push(interface);
+            let mut gateways = self.directory.order_gateways(now, None);
+            gateways.retain(|gateway| !core.has_established_member(*gateway));
+            for gateway in gateways.into_iter().take(SWEEP_GATEWAY_COUNT) {
+                self.request_echo(core, prober, gateway, interface, true);
+            }
+        }
     }
 
     /// Asks the next gateway on each interface that a dial or the search needs. The links to a
@@ -93,21 +146,33 @@ impl Client {
                 || self.search.is_echo_interface(*interface)
         });
         for (interface, _) in interfaces {
-            let Some(route) = self.find_route(&core.context.links, gateway, interface) else {
-                continue;
-            };
-            let nonce = core.context.rng.random();
-            core.send_echo_request(route, &nonce);
-            if prober.requests.len() == MAX_PENDING_REQUESTS {
-                prober.requests.pop_front();
-            }
-            prober.requests.push_back(EchoRequest {
-                nonce,
-                gateway,
-                route,
-                time: now,
-            });
+            self.request_echo(core, prober, gateway, interface, false);
         }
+    }
+
+    fn request_echo(
+        &self,
+        core: &mut Core,
+        prober: &mut EchoProber,
+        gateway: PeerId,
+        interface: InterfaceId,
+        is_sweep: bool,
+    ) {
+        let Some(route) = self.find_route(&core.context.links, gateway, interface) else {
+            return;
+        };
+        let nonce = core.context.rng.random();
+        core.send_echo_request(route, &nonce);
+        if prober.requests.len() == MAX_PENDING_REQUESTS {
+            prober.requests.pop_front();
+        }
+        prober.requests.push_back(EchoRequest {
+            nonce,
+            gateway,
+            route,
+            time: core.context.now,
+            is_sweep,
+        });
     }
 
     fn handle_echo_reply(&mut self, now: Instant, route: FourTuple, nonce: &Nonce) {
@@ -116,7 +181,10 @@ impl Client {
             && let Some(index) = prober.requests.iter().position(is_answered)
             && let Some(request) = prober.requests.remove(index)
         {
-            prober.reply.get_or_insert((request, now));
+            let is_new = (prober.replies.iter()).all(|(other, _)| other.gateway != request.gateway);
+            if is_new && prober.replies.len() < MAX_REPLY_COUNT {
+                prober.replies.push((request, now));
+            }
             self.request_advance();
         }
     }

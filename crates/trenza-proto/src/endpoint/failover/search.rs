@@ -40,6 +40,11 @@ impl Search {
         self.start_time.is_some() || !self.echo_interfaces.is_empty()
     }
 
+    /// Whether no gateway answers.
+    pub(super) fn has_started(&self) -> bool {
+        self.start_time.is_some()
+    }
+
     pub(super) fn includes_interface(&self, interface: InterfaceId) -> bool {
         self.start_time.is_some() || self.is_echo_interface(interface)
     }
@@ -56,14 +61,18 @@ impl Search {
 }
 
 impl Client {
-    /// Starts a round for `gateway` alone, which has answered on `interface`, if the search is between
-    /// two rounds.
+    /// Starts a round because `gateway` has answered on `interface`, if the search is between two rounds.
+    /// While another gateway answers, the round dials no other.
     pub(super) fn resume_search(&mut self, now: Instant, gateway: PeerId, interface: InterfaceId) {
         let search = &mut self.search;
         let is_due = search.start_time.is_some() || search.next_echo_round_time <= now;
         if is_due && search.includes_interface(interface) && search.dial.is_none() {
             search.next_echo_round_time = now + ECHO_ROUND_DELAY;
-            self.start_search_round(now, Targets::Only([gateway].into_iter().collect()));
+            let targets = match search.start_time {
+                Some(_) => Targets::All,
+                None => Targets::Only([gateway].into_iter().collect()),
+            };
+            self.start_search_round(now, targets);
         }
     }
 
