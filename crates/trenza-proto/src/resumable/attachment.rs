@@ -12,7 +12,7 @@ use crate::Instant;
 
 /// The most payload in one frame, which is all that waits here for a blocked pipe.
 const MAX_FRAME_PAYLOAD: u64 = 16 << 10;
-/// Received data with shorter gaps is a steady flow, whose end may be a gateway's failure.
+/// Data with shorter gaps is a steady flow, whose end may be a gateway's failure.
 const MAX_FLOW_GAP: Duration = Duration::from_millis(250);
 /// Shorter activity may be the parts of one message.
 const MIN_FLOW_DURATION: Duration = Duration::from_millis(500);
@@ -69,6 +69,8 @@ pub(super) struct Attachment<P> {
     pub last_received_data: Instant,
     /// When received data last followed a gap.
     flow_start: Instant,
+    /// The same for sent data.
+    outflow_start: Instant,
     pub last_sent_report: Instant,
     /// Frames that the pipe has not accepted yet.
     output: Vec<u8>,
@@ -125,6 +127,7 @@ impl<P> Attachment<P> {
             last_data: Instant::ZERO,
             last_received_data: Instant::ZERO,
             flow_start: Instant::ZERO,
+            outflow_start: Instant::ZERO,
             last_sent_report: Instant::ZERO,
             output: Vec::new(),
             written_length: 0,
@@ -238,6 +241,9 @@ impl<P> Attachment<P> {
             self.queue_frame(&Frame::Blocked(self.send_limit));
         }
         if self.sent_position > previous_position {
+            if now - self.last_data > MAX_FLOW_GAP {
+                self.outflow_start = now;
+            }
             self.last_data = now;
             buffer.record_sent(self.sent_position);
         }
@@ -270,6 +276,10 @@ impl<P> Attachment<P> {
             true => due_time,
             false => due_time.max(self.last_data + delay),
         }
+    }
+
+    pub fn has_steady_outflow(&self) -> bool {
+        self.last_data - self.outflow_start >= MIN_FLOW_DURATION
     }
 
     pub fn has_sent_after(&self, time: Instant) -> bool {

@@ -117,7 +117,9 @@ impl<P> Stream<P> {
         let (probe_time, interval) = check.get_probe_schedule();
         let attachment = &self.attachments[primary];
         // No hop follows a distributed stream's node, so the acknowledgments of its writes check that node.
-        let is_checked_by_writes = self.kind == StreamKind::Distributed;
+        let is_checked_by_writes = self.kind == StreamKind::Distributed
+            // On a slow link, the requests of a steady flow also bound what a failover repeats.
+            && !(self.has_slow_link() && attachment.has_steady_outflow());
         let has_unprobed_data = !is_checked_by_writes
             && attachment.sent_position() > self.send.confirmed_position()
             && (index != primary || attachment.has_sent_after(probe_time));
