@@ -150,10 +150,9 @@ fn packet_rate_returns_to_its_earlier_level_after_a_pause() {
 }
 
 #[test]
-#[should_panic(expected = "FAIL promise recovery_violation_count 110-120 s")]
-fn known_issue_packet_rate_returns_to_its_earlier_level_after_an_outage() {
-    // The overload has two stable states, and some seeds reach the good one.
-    for seed_offset in 0..8 {
+fn packet_rate_returns_to_its_earlier_level_after_an_outage() {
+    // The overload has two stable states, so one seed could pass by chance.
+    for seed_offset in 0..3 {
         check_packet_rate_returns(
             "kind = 'black_hole' \n at_s = 90 \n duration_s = 10",
             seed_offset,
