@@ -1,7 +1,5 @@
 //! The time in which a flow's stall is no violation of the recovery bound.
 
-use trenza_proto::Class;
-
 use super::connection::Connection;
 use super::flow::FlowChecker;
 use crate::plan::Route;
@@ -13,8 +11,6 @@ use crate::time::{
 /// A stall after a peer's crash is exempt until the vehicle has had a usable link and a running node for
 /// this long.
 pub(super) const REPLACEMENT_TIMEOUT: Time = 30 * SECOND;
-/// A stream through a connector leaves a failed gateway within this time (docs/connector.md).
-const VERDICT_DELAY: Time = 2 * SECOND;
 /// The time from a node's scheduled start until its process runs and a vehicle has connected to it.
 const NODE_START_TIMEOUT: Time = 2 * SECOND;
 /// In real time, a node may still relay data for this long after its scheduled outage starts.
@@ -28,12 +24,14 @@ impl FlowChecker<'_, '_, '_> {
     }
 
     /// Warm-up, and the time with a paused reader, a paused or partitioned node, or a crashed or
-    /// abandoned peer that no new connection has replaced.
+    /// abandoned peer that no new connection has replaced. A node's fault excuses a resumable stream only
+    /// while no node works.
     pub(super) fn list_excluded_periods(&self) -> Vec<Period> {
         let (plan, flow) = (self.vehicle.plan, self.history.flow);
         let mut excluded = flow.reader_pauses.to_vec();
         excluded.push(0..plan.steady_period.start);
         excluded.extend(match flow.route.has_known_node() {
+            true if flow.is_feed() => self.list_outages_of_feed(),
             true => self.list_outages_of_known_nodes(),
             false => self.list_outages_of_unknown_nodes(),
         });
@@ -107,19 +105,54 @@ impl FlowChecker<'_, '_, '_> {
         excluded
     }
 
+    /// A feed is resumable, so the outage of its node counts only without a survivor, or at the vehicle's restart.
+    fn list_outages_of_feed(&self) -> Vec<Period> {
+        let restart = (self.vehicle.previous_crash)
+            .map(|crash| crash..self.history.find_first_arrival_after(crash));
+        let excusable = merge_periods(
+            self.list_periods_without_survivor()
+                .into_iter()
+                .chain(restart),
+        );
+        let outages = self.list_outages_of_known_nodes();
+        let parts = (outages.iter()).flat_map(|outage| {
+            excusable
+                .iter()
+                .map(move |period| intersect(outage, period))
+        });
+        parts.collect()
+    }
+
+    /// The time without a node that has run for [`NODE_START_TIMEOUT`], until the flow's next arrival. The
+    /// bound covers the loss of a gateway beside a working one. `gateway_outage_ms` limits the rest.
+    fn list_periods_without_survivor(&self) -> Vec<Period> {
+        let plan = self.vehicle.plan;
+        let uptimes = (0..plan.nodes.len())
+            .flat_map(|node| subtract_periods(0..NEVER, &plan.list_node_outages(node)))
+            .map(|uptime| {
+                uptime.start + NODE_START_TIMEOUT * Time::from(uptime.start > 0)..uptime.end
+            })
+            .filter(|uptime| !uptime.is_empty());
+        let mut outages = subtract_periods(0..NEVER, &merge_periods(uptimes));
+        for outage in outages.iter_mut().filter(|outage| outage.end != NEVER) {
+            let arrival = self.history.find_first_arrival_after(outage.start);
+            outage.end = arrival
+                .min(self.find_replacement_deadline(outage.start))
+                .max(outage.end);
+        }
+        outages
+    }
+
     /// When an outage that begins at `start` stops being an excuse. The arrival of data that was
-    /// generated later shows that the flow does not depend on that node.
+    /// generated later shows that the flow does not depend on that node. A resumable stream has no excuse.
     fn find_failover_end(&self, start: Time) -> Time {
         let (history, flow) = (self.history, self.history.flow);
         let recording = self.vehicle.recording;
         let margin = SIGNAL_MARGIN.max(recording.crash_delay) + recording.fault_tolerance;
         let arrival = history.find_first_arrival_after(start + margin);
-        match flow.route {
-            Route::Connector(_) | Route::Tunnel(_) if flow.transport_class() == Class::Realtime => {
-                start
-            }
-            Route::Connector(_) | Route::Tunnel(_) => arrival.min(start + VERDICT_DELAY),
-            _ => arrival,
+        match matches!(flow.route, Route::Connector(_) | Route::Tunnel(_)) {
+            true => start,
+            false => arrival,
         }
     }
 

@@ -49,8 +49,8 @@ fn crash_excuses_a_stall_for_30_s_with_a_link_and_a_node() {
         (1, 5, "", None, 3.0),
         (1, 5, "", Some(46), 0.0),
         (1, 5, "", Some(47), 3.0),
-        // Another node runs throughout, however long the crashed one is down.
-        (2, 70, "", Some(41), 0.0),
+        // Another node runs throughout, however long the crashed one is down. The monitor has to move there.
+        (2, 70, "", Some(41), 1.0),
         (2, 70, "", Some(42), 3.0),
         // Only the monitor can use the metered link during the outage.
         (2, 5, cell_outage, Some(51), 1.0),
@@ -197,8 +197,8 @@ fn node_fault_excuses_a_stall_of_the_programs_only_until_the_failover() {
             (2, MONITOR, true, 10_000..11_200, 1.0),
             (1, MONITOR, true, 10_000..21_100 + start_ms, 0.0),
             (1, MONITOR, true, 10_000..21_200 + start_ms, 1.0),
-            (2, UPLOAD, true, 10_000..13_100, 0.0),
-            (2, UPLOAD, true, 10_000..13_200, 1.0),
+            (2, UPLOAD, true, 10_000..11_100, 0.0),
+            (2, UPLOAD, true, 10_000..11_200, 1.0),
             (2, VIDEO, false, 10_000..15_000, 0.0),
             (2, UPLOAD, false, 10_000..15_000, 0.0),
             // These flows have delivered during the outage, so they use another node.
