@@ -129,6 +129,11 @@ impl RouteCheck {
                 .is_some_and(|loss| loss.return_time <= now)
     }
 
+    /// Whether the route's gateway has reported a long queue in the last seconds.
+    pub fn has_recent_overload(&self) -> bool {
+        self.hop.is_some_and(|hop| hop.is_overloaded)
+    }
+
     /// When the route was last probed by any stream, and the least time until its next probe.
     pub fn get_probe_schedule(&self) -> (Instant, Duration) {
         (self.activity.probe_time, PROBE_INTERVAL.max(self.get_rtt()))

@@ -119,7 +119,7 @@ impl<P> Stream<P> {
         // No hop follows a distributed stream's node, so the acknowledgments of its writes check that node.
         let is_checked_by_writes = self.kind == StreamKind::Distributed
             // On a slow link, the requests of a steady flow also bound what a failover repeats.
-            && !(self.has_slow_link() && attachment.has_steady_outflow());
+            && !(self.has_slow_link() && attachment.has_steady_outflow() && !check.has_recent_overload());
         let has_unprobed_data = !is_checked_by_writes
             && attachment.sent_position() > self.send.confirmed_position()
             && (index != primary || attachment.has_sent_after(probe_time));
