@@ -57,7 +57,7 @@ pub(super) struct Rebalancing {
     shared_site: Option<SharedSite>,
     /// Until then, the application may still ask for the standby that has replaced the one it holds.
     handover_end: Option<Instant>,
-    /// Until then, streams depend on the present standby, and a better-ranked gateway may not serve them.
+    /// Until then, the primary and the standby reach different peers, and streams may depend on either.
     claim_end: Instant,
 }
 
@@ -149,6 +149,7 @@ impl Client {
 
     fn may_promote(&self, core: &Core, primary: PeerId, gateway: PeerId) -> bool {
         self.directory.get_rank(gateway) < self.directory.get_rank(primary)
+            && self.rebalancing.claim_end <= core.context.now
             && !self.directory.is_avoided(core.context.now, gateway)
             && core.has_regular_link(gateway)
             && self.can_replace_gateway(core, primary, gateway)
@@ -298,7 +299,7 @@ impl Client {
 }
 
 impl Endpoint {
-    /// Client: keeps rebalancing from replacing the standby connection for the next 3 s. Call it repeatedly
+    /// Client: keeps rebalancing from replacing or promoting the standby for the next 3 s. Call it repeatedly
     /// while streams depend on that connection.
     pub fn keep_standby(&mut self, now: Instant) {
         if let Role::Client(client) = &mut self.role {

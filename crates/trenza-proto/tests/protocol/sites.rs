@@ -211,6 +211,22 @@ fn standby_on_which_streams_depend_is_not_replaced_by_a_better_one() {
 }
 
 #[test]
+fn standby_on_which_streams_depend_is_not_promoted() {
+    let mut vehicle = Vehicle::start("ab");
+    vehicle.crash_nodes(&[0]);
+    vehicle.run_for(3);
+    vehicle.network.restart_node(0);
+    for _ in 0..90 {
+        vehicle
+            .network
+            .client
+            .keep_standby(vehicle.network.instant());
+        assert!(vehicle.run_for(1).iter().all(|nodes| *nodes == [1, 0]));
+    }
+    vehicle.expect_nodes(60, [0, 1]);
+}
+
+#[test]
 fn drain_moves_both_connections_to_opposite_sites() {
     let mut vehicle = Vehicle::start("aabb");
     vehicle.expect_nodes(5, [0, 2]);
