@@ -83,6 +83,8 @@ pub(crate) struct Queue<S> {
     /// Both are kept while anything is held. `last_ack` has no payload, and is the later one.
     last_packet: Option<LastPacket>,
     last_ack: Option<LastPacket>,
+    /// The end of the sequence numbers that a dedicated stream's flow has sent, while anything is held.
+    next_sequence: Option<u32>,
     /// The time and the confirmed offset at the start of the present measurement of the rate.
     rate_start: (Instant, u64),
     max_datagram_bytes: usize,
@@ -101,6 +103,7 @@ impl<S: DatagramStream> Queue<S> {
             codel: Codel::default(),
             last_packet: None,
             last_ack: None,
+            next_sequence: None,
             rate_start: (now, 0),
             max_datagram_bytes: 0,
         }
@@ -130,11 +133,12 @@ impl<S: DatagramStream> Queue<S> {
                 false => self.last_ack = last,
             }
         }
-        if self.is_dedicated && self.codel.is_suspended() && self.holds_original(now, sequence) {
+        let is_retransmission = self.record_sequence(sequence);
+        if is_retransmission && self.codel.is_suspended() && self.holds_original(now, sequence) {
             return (self.counters).record_drops(DropReason::Duplicate, segment_count);
         }
-        // The loss of an ACK slows no sender.
-        let is_signalled = (tcp.is_none() || sequence.1 > 0)
+        // The loss of an ACK slows no sender, and that of a retransmission only prolongs a repair.
+        let is_signalled = (tcp.is_none() || sequence.1 > 0 && !is_retransmission)
             && self.held_bytes >= MIN_SIGNAL_BYTES
             && self.codel.take_signal(now, path.rtt);
         let mut first_segment = 0;
@@ -185,6 +189,7 @@ impl<S: DatagramStream> Queue<S> {
         }
         if self.held.is_empty() {
             (self.codel, self.last_packet, self.last_ack) = Default::default();
+            self.next_sequence = None;
             self.held.shrink_to(16);
         }
     }
@@ -266,12 +271,22 @@ impl<S: DatagramStream> Queue<S> {
         })
     }
 
-    /// Whether recent held packets cover the `count` sequence numbers from `start`.
-    fn holds_original(&self, now: Instant, (mut start, mut count): (u32, u32)) -> bool {
-        let is_new = |held: &HeldDatagram| held.sequence.0.wrapping_add(held.sequence.1) == start;
-        if count == 0 || self.held.back().is_some_and(is_new) {
+    /// Returns whether the flow has already sent all of the `count` sequence numbers from `start`.
+    fn record_sequence(&mut self, (start, count): (u32, u32)) -> bool {
+        if count == 0 || !self.is_dedicated {
             return false;
         }
+        let end = start.wrapping_add(count);
+        let is_old =
+            (self.next_sequence).is_some_and(|next| next.wrapping_sub(end).cast_signed() >= 0);
+        if !is_old {
+            self.next_sequence = Some(end);
+        }
+        is_old
+    }
+
+    /// Whether recent held packets cover the `count` sequence numbers from `start`.
+    fn holds_original(&self, now: Instant, (mut start, mut count): (u32, u32)) -> bool {
         let first_index =
             (self.held).partition_point(|held| now - held.write_time > MAX_ORIGINAL_AGE);
         self.held.range(first_index..).any(|held| {
