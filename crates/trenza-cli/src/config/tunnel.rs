@@ -202,7 +202,17 @@ impl TryFrom<String> for Network {
     type Error = anyhow::Error;
 
     fn try_from(text: String) -> Result<Self> {
-        Ok(Self(parse_network(&text)?))
+        let network = parse_network(&text)?;
+        // No packet has such an address, so as a route it would leave the IPv4 network unencrypted.
+        if let IpNet::V6(network) = network
+            && let Some(address) = network.addr().to_ipv4_mapped()
+        {
+            let prefix_length = 32 - (128 - network.prefix_len());
+            bail!(
+                "{text:?} is IPv4-mapped and matches no packet; write \"{address}/{prefix_length}\""
+            );
+        }
+        Ok(Self(network))
     }
 }
 
@@ -417,6 +427,24 @@ tunnel = { routes = ["10.0.0.0/8"], vehicle_networks = ["10.64.0.0/10"] }
         for (text, original, replacement, key) in [
             (AGENT, "10.20.0.0/24", "10.20.0.1/24", "tunnel.routes[0]"),
             (AGENT, "fd00:20::/64", "10.20.0.0/24", "tunnel.routes"),
+            (
+                AGENT,
+                "10.20.0.0/24",
+                "::ffff:10.20.0.0/120",
+                "write \"10.20.0.0/24\"",
+            ),
+            (
+                AGENT,
+                "10.20.0.0/24",
+                "::ffff:0:0/96",
+                "write \"0.0.0.0/0\"",
+            ),
+            (
+                AGENT,
+                "10.64.0.18",
+                "::ffff:10.64.0.18",
+                "tunnel.inbound[0].local_address",
+            ),
             (
                 AGENT,
                 r#"["10.20.0.0/24", "fd00:20::/64"]"#,
