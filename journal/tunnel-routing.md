@@ -35,6 +35,8 @@ The connector needs no rule, since gateways are not in `vehicle_networks`. Its r
 With a failed connector, TCP towards the vehicle stalled for 3.04 s in 5 of 8 runs, while a call on the same path lost nothing. The first guess was the sum of TCP's first four timeouts, which is also 3 s.
 A capture showed that the backend got SACKs and never retransmitted. Removing the connector's port had changed the address of the backend's bridge and emptied its neighbour table, so one segment waited for three
 ARP requests, and Linux retransmits nothing that is still in its own queues. With a fixed bridge address, the longest gap in 16 runs of each connector's loss was 368 ms.
+Two controls confirm it. With plain kernel routers and no tunnel, the same bridge stalled TCP for 3.08 to 3.10 s in 3 of 3 runs, and UDP for 0.1 s.
+With the tunnel, and the backend on a host of its own behind a bridge without a fixed address, the longest gap in 8 losses was 0.32 s.
 
 ## Networks in certificates
 

@@ -249,6 +249,81 @@ mod namespaces {
         expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), REFUSED);
     }
 
+    /// Unlike [`expect_route`], it does not wait.
+    #[track_caller]
+    fn assert_no_uplink_route(router: &Namespace, query: &str) {
+        let output = run_script(router, &format!("ip route get {query}"));
+        assert!(
+            !output.contains("dev wwan"),
+            "unencrypted on an uplink: {output}"
+        );
+    }
+
+    /// No process restores the rule, so the test sees the state between a flush and its repair.
+    fn assert_refusal_without_rules(gateway: Option<&str>) {
+        let router = create_router();
+        let options = create_options(&["10.20.0.0/24"], gateway);
+        router.enter(|| block_networks(&options)).unwrap();
+        let query = format!("10.20.0.5 {FROM_LAN}");
+        expect_route(&router, &query, REFUSED);
+        router.run_script("ip rule del priority 7473");
+        assert_no_uplink_route(&router, &query);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "unencrypted on an uplink")]
+    fn known_issue_missing_rules_leak_nothing_if_a_gateway_has_a_host_name() {
+        assert_refusal_without_rules(None);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "unencrypted on an uplink")]
+    fn known_issue_missing_rules_leak_nothing_if_a_gateway_lies_in_the_routes() {
+        assert_refusal_without_rules(Some("10.20.0.3"));
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "unencrypted on an uplink")]
+    fn known_issue_an_uplinks_network_takes_no_packets_from_the_lan() {
+        let router = create_router();
+        router.run_script("ip address add 10.20.0.2/24 dev wwan0");
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        assert_no_uplink_route(&router, &format!("10.20.0.5 {FROM_LAN}"));
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "unencrypted on an uplink")]
+    fn known_issue_an_uplinks_route_takes_no_packets_from_the_tunnel() {
+        let router = create_router();
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        // A DHCP server's classless route, or a carrier's large network, covers the LAN.
+        router.run_script("ip route add 10.0.0.0/8 via 100.64.0.1");
+        let query = "10.64.0.18 from 10.20.0.5 iif trenza0";
+        expect_route(&router, query, "dev lan0");
+        router.run_script("ip link set lan0 down");
+        assert_no_uplink_route(&router, query);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "no warning names the rule")]
+    fn known_issue_an_earlier_rule_that_bypasses_the_tunnel_is_named() {
+        let router = create_router();
+        // Multi-WAN managers select the LAN's uplink with such rules.
+        router.run_script("ip rule add priority 1000 iif lan0 table 101");
+        let host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev wwan1");
+        assert_ne!(
+            host.get_status(),
+            HostStatus::default(),
+            "no warning names the rule"
+        );
+    }
+
     #[test]
     #[ignore = "needs root"]
     fn a_restart_with_other_routes_releases_the_old_ones_and_adds_a_lone_address() {

@@ -157,3 +157,18 @@ fn an_agent_whose_name_server_is_behind_the_tunnel_restarts_with_the_last_addres
         });
     }
 }
+
+#[test]
+#[ignore = "needs root"]
+#[should_panic(expected = "no reply since the device was deleted")]
+fn known_issue_a_deleted_device_is_created_again() {
+    let mut network = Network::new(1, 1, 1, Table::new());
+    network.start();
+    network.vehicles[0].router.run("ip link delete trenza0");
+    let has_reply = (0..10).any(|_| {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        network.device().can_ping(BACKEND)
+    });
+    network.assert_no_leaks();
+    assert!(has_reply, "no reply since the device was deleted");
+}
