@@ -14,7 +14,7 @@ use trenza_proto::{Class, Instant};
 
 use self::codel::{Codel, compute_target};
 use crate::counters::{Counters, DropReason};
-use crate::flow::FlowKey;
+use crate::flow::{Direction, FlowKey};
 use crate::io::DatagramStream;
 use crate::options::MTU;
 use crate::packet::{OwnedPacket, Packet};
@@ -83,8 +83,9 @@ pub(crate) struct Queue<S> {
     /// Both are kept while anything is held. `last_ack` has no payload, and is the later one.
     last_packet: Option<LastPacket>,
     last_ack: Option<LastPacket>,
-    /// The end of the sequence numbers that a dedicated stream's flow has sent, while anything is held.
-    next_sequence: Option<u32>,
+    /// The latest flow of a dedicated stream and the end of its sequence numbers, while anything is held.
+    /// The vehicle can give the stream to another flow while a hub still holds packets in it.
+    next_sequence: Option<(FlowKey, u32)>,
     /// The time and the confirmed offset at the start of the present measurement of the rate.
     rate_start: (Instant, u64),
     max_datagram_bytes: usize,
@@ -133,7 +134,7 @@ impl<S: DatagramStream> Queue<S> {
                 false => self.last_ack = last,
             }
         }
-        let is_retransmission = self.record_sequence(sequence);
+        let is_retransmission = self.record_sequence(packet.get_flow(Direction::Uplink), sequence);
         if is_retransmission && self.codel.is_suspended() && self.holds_original(now, sequence) {
             return (self.counters).record_drops(DropReason::Duplicate, segment_count);
         }
@@ -272,15 +273,16 @@ impl<S: DatagramStream> Queue<S> {
     }
 
     /// Returns whether the flow has already sent all of the `count` sequence numbers from `start`.
-    fn record_sequence(&mut self, (start, count): (u32, u32)) -> bool {
+    fn record_sequence(&mut self, flow: FlowKey, (start, count): (u32, u32)) -> bool {
         if count == 0 || !self.is_dedicated {
             return false;
         }
         let end = start.wrapping_add(count);
-        let is_old =
-            (self.next_sequence).is_some_and(|next| next.wrapping_sub(end).cast_signed() >= 0);
+        let is_old = (self.next_sequence).is_some_and(|(other, next)| {
+            other == flow && next.wrapping_sub(end).cast_signed() >= 0
+        });
         if !is_old {
-            self.next_sequence = Some(end);
+            self.next_sequence = Some((flow, end));
         }
         is_old
     }

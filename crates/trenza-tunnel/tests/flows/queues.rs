@@ -141,3 +141,29 @@ fn the_backlog_of_a_stall_drains_without_a_drop() {
         );
     }
 }
+
+#[test]
+fn a_flow_that_takes_over_a_busy_stream_gets_the_signal_whatever_its_sequence_numbers() {
+    let mut testbed = Testbed::new(&[build_link(1000, 30, 0.0)], 30, 1, 0);
+    let [first, second] = [5000, 5001].map(|port| list_hosts()[0].uplink(port, BULK_PORT));
+    testbed.send_packet(true, &first.build_syn());
+    testbed.run_for(Duration::from_millis(1500), |_| {});
+    // The vehicle passes the idle stream on before the first flow's packets arrive.
+    testbed.send_packet(true, &second.build_syn());
+    for index in 0..5 {
+        let sequence = (1 << 30) + index * PAYLOAD_LENGTH as u32;
+        testbed.send_packet(
+            false,
+            &first
+                .reverse()
+                .build_segment(sequence, &[0; PAYLOAD_LENGTH]),
+        );
+    }
+    testbed.run_for(Duration::from_millis(24), |_| {});
+    let mut sequence = 0;
+    testbed.run_for(Duration::from_secs(1), |testbed| {
+        testbed.send_packet(false, &second.reverse().build_segment(sequence, &[0; 500]));
+        sequence += 500;
+    });
+    assert!(testbed.hubs[0].hub.get_stats().dropped.congestion > 0);
+}
