@@ -191,9 +191,15 @@ impl SessionManager {
             let find_detour = wait_for_detour(self.state.subscribe(), connections.clone());
             let keep_session = async {
                 if let Some(other) = other.filter(|other| Some(other.id()) != id) {
+                    // A standby that has just been replaced still answers, and the primary may not.
+                    let mut state = self.state.subscribe();
+                    let wait_for_release = async {
+                        other.draining().await;
+                        drop(state.wait_for(|state| state.get_label().is_some()).await);
+                    };
                     tokio::select! {
                         () = self.keep_session_until_refusal(&other) => {}
-                        () = other.draining() => {}
+                        () = wait_for_release => {}
                     }
                 }
                 let keep_on_primary = async {
