@@ -8,9 +8,11 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use futures_util::FutureExt;
 use tokio::time::{Instant, timeout};
 use tracing::warn;
-use trenza::resumable::{Client, ClientConfig, Session};
+use trenza::Connection;
+use trenza::resumable::{Client, ClientConfig, Session, SessionError};
 use trenza_tunnel::{HubId, HubSession, MAX_HUB_COUNT, VehicleTunnel};
 use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
 
@@ -95,9 +97,11 @@ impl Sessions {
                 if index.is_none() && !std::mem::replace(&mut has_warned, true) {
                     warn!(%error, "the gateway has no [tunnel] with connectors");
                 }
+                let answer = handle_refusal(&client, &self.dialers[position].1);
                 // A reload can give the gateway a tunnel while the connection lasts.
-                tokio::time::sleep(RETRY_INTERVAL).await;
-                client.repeat_session_request();
+                if timeout(RETRY_INTERVAL, answer).await.is_err() {
+                    client.repeat_session_request();
+                }
             }
         }
     }
@@ -110,6 +114,26 @@ impl Sessions {
             let sessions = clients.values().filter_map(|state| state.session.clone());
             self.tunnel.set_sessions(sessions.collect());
         }
+    }
+}
+
+/// Leaves a gateway that has no tunnel. Returns at a session, or at the answer on the next connection.
+async fn handle_refusal(client: &Client, dialer: &Dialer) {
+    let mut connections = dialer.watch_connection();
+    let connection = connections.borrow_and_update().clone();
+    let answer = client.wait_for_session(connection.as_ref()).now_or_never();
+    if matches!(answer, Some(Err(SessionError::Refused(code))) if code == Refusal::NoConnector as u64)
+    {
+        dialer.report_refusal(connection.as_ref().map(Connection::id));
+    }
+    let wait_for_next_answer = async {
+        drop(connections.changed().await);
+        let next = connections.borrow().clone();
+        drop(client.wait_for_session(next.as_ref()).await);
+    };
+    tokio::select! {
+        Ok(_) = client.wait_for_session(None) => {}
+        () = wait_for_next_answer => {}
     }
 }
 

@@ -111,6 +111,21 @@ fn connections_and_a_call_survive_the_loss_of_a_connector() {
     });
 }
 
+/// Such a gateway has yet to be upgraded or configured. Either one may be the vehicle's primary.
+#[test]
+#[ignore = "needs root"]
+fn every_class_leaves_a_gateway_without_a_tunnel() {
+    for index in 0..2 {
+        let mut network = Network::new(1, 2, 1, create_rules());
+        let gateway = &mut network.gateways[index];
+        gateway.remove_config_key("tunnel").unwrap();
+        let config = toml! { services = [{ name = "other", tcp = "127.0.0.1:9" }] };
+        gateway.merge_config(config).unwrap();
+        network.start();
+        connect_streams(&network);
+    }
+}
+
 #[test]
 #[ignore = "needs root"]
 fn connections_survive_restarts_of_the_agent_and_of_the_only_connector() {
