@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use self::support::is_check_passing;
 
 const EVERY_FAULT: &str = include_str!("every_fault.toml");
+const SITE_FAULTS: &str = include_str!("../../../scenarios/programs/site_faults.toml");
 const PROGRAM_ARGUMENTS: [&str; 5] = ["--programs", "--workers", "2", "--threads", "2"];
 
 fn run_scenario(text: &str, arguments: &[&str]) -> (Output, Value) {
@@ -87,6 +88,24 @@ fn connector_keeps_feeds_open_through_every_gateway_fault() {
     check_real_run(run_scenario(text, &PROGRAM_ARGUMENTS));
     let (output, _) = run_scenario(text, &[]);
     assert!(String::from_utf8_lossy(&output.stderr).contains("node_upgrade needs --programs"));
+}
+
+#[test]
+fn feeds_survive_a_sites_crash_and_a_partition_between_sites() {
+    check_real_run(run_scenario(SITE_FAULTS, &PROGRAM_ARGUMENTS));
+    let (output, _) = run_scenario(&SITE_FAULTS.replace("= \"west\"", "= \"north\""), &[]);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("site is \"north\""));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn tunnel_keeps_connections_open_through_site_faults() {
+    let arguments = [
+        &PROGRAM_ARGUMENTS[..],
+        &["--tunnel-classes", "monitor,command"],
+    ]
+    .concat();
+    check_real_run(run_scenario(SITE_FAULTS, &arguments));
 }
 
 #[test]
