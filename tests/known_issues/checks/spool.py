@@ -1,10 +1,11 @@
 """The spool's retained files."""
 
+import os
 import time
 from pathlib import Path
 
 from flows import wait_until
-from testbed import Testbed, require_condition, run_shell
+from testbed import Service, Testbed, require_condition, run_shell
 
 
 def verify_undeletable_file(
@@ -41,3 +42,26 @@ def check_retained_file_in_immutable_directory(has_trigger: bool) -> None:
     """An expired file that the agent may not delete is not hashed repeatedly."""
     command = "chattr {} agent-0.spool/.trenza-sent"
     verify_undeletable_file(has_trigger, command.format("+i"), command.format("-i"))
+
+
+def check_late_write_to_large_spool_file(has_trigger):
+    """A write whose `open` ends 2 s after the receipt is saved, if the file takes 4% of an empty disk."""
+    testbed, length = Testbed([Service(7002)]), (20 if has_trigger else 10) << 20
+    agent = testbed.create_agent()
+    spool = Path(agent.config["spool_directory"])
+    run_shell(f"mount -t tmpfs -o size=512m spool {spool}")
+    agent.start_process()
+    (spool / ".video").write_bytes(os.urandom(length))
+    # Like an `open` that has resolved its path, this descriptor holds the inode and breaks no lease.
+    descriptor = os.open(spool / ".video", os.O_PATH)
+    (spool / ".video").rename(spool / "video")
+    require_condition(lambda: not (spool / "video").exists(), "receipt")
+    time.sleep(2)
+    with open(f"/proc/self/fd/{descriptor}", "ab") as file:
+        file.write(b"late")
+
+    def is_saved():
+        paths = Path("store", agent.name).iterdir()
+        return any(path.stat().st_size == length + 4 for path in paths)
+
+    assert wait_until(is_saved, 30), "the late write is lost"

@@ -45,7 +45,11 @@ fn a_connection_beyond_the_limit_is_reset_and_another_class_connects() {
     // The pause makes the close precede the refusal.
     let agent = &testbed.agents[0];
     crate::pauses::pause_node(agent);
-    dial().write_all(b"message").unwrap();
+    let mut client = dial();
+    client.write_all(b"message").unwrap();
+    // A close alone sends no FIN while another test's child process has a copy of the descriptor.
+    client.shutdown(std::net::Shutdown::Write).unwrap();
+    drop(client);
     agent.send_signal(rustix::process::Signal::CONT).unwrap();
     let index = get_status(agent)["forwards"].as_array().unwrap().len() - 1;
     wait_for_status(

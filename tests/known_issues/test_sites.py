@@ -1,0 +1,21 @@
+"""Open bugs and regression checks of sites, and of a connector's stop or upgrade."""
+
+import pytest
+from entries import create_check, create_regression, run_entry
+
+# fmt: off
+ENTRIES = [
+    create_regression("sites.check_gateway_pause_after_partition"),
+    create_regression("sites.check_gateway_drain_during_partition"),
+    create_regression("sites.check_site_loss_on_satellite"),
+    create_regression("sites.check_new_connection_at_upgrade_and_gateway_pause"),
+    create_regression("sites.check_message_at_connector_restart_without_coverage"),
+    create_check("sites.check_message_at_backend_restart_without_coverage", "the agent cannot know whether the old gateway has relayed it"),
+    create_check("sites.check_message_at_connector_failover", "the reset can overtake the message at the silent connector"),
+]
+# fmt: on
+
+
+@pytest.mark.parametrize("command", ENTRIES)
+def test_sites(command: list[str]) -> None:
+    run_entry(command)
