@@ -11,7 +11,8 @@ ENTRIES = [
     create_regression("sites.check_new_connection_at_upgrade_and_gateway_pause"),
     create_regression("sites.check_message_at_connector_restart_without_coverage"),
     create_check("sites.check_message_at_backend_restart_without_coverage", "the agent cannot know whether the old gateway has relayed it"),
-    create_check("sites.check_message_at_connector_failover", "the reset can overtake the message at the silent connector"),
+    create_regression("sites.check_message_at_connector_failover"),
+    create_check("sites.check_messages_at_site_loss", "no gateway can tell whether the lost connector has delivered them"),
 ]
 # fmt: on
 

@@ -8,7 +8,14 @@ from pathlib import Path
 
 from flows import start_flows, wait_until
 from relay import Link
-from testbed import Service, Testbed, cut_connector, require_condition
+from testbed import (
+    Service,
+    Testbed,
+    cut_connector,
+    drop_packets,
+    require_condition,
+    run_shell,
+)
 
 FEED = Service(7000, "realtime", has_connector=True)
 RECORDS = Service(7001, has_connector=True)
@@ -33,8 +40,10 @@ def start_sites(gateway_count, link):
     return testbed, flows, site_index
 
 
-def send_message(service):
-    with socket.create_connection(("127.3.0.1", service.port)) as client:
+def send_message(service, vehicle_index=0):
+    with socket.create_connection(
+        (f"127.3.0.{vehicle_index + 1}", service.port)
+    ) as client:
         client.sendall(b"message")
 
 
@@ -115,6 +124,33 @@ def check_message_at_connector_failover(has_trigger):
     time.sleep(5 if has_trigger else 1)
     connector.send_signal(signal.SIGCONT)
     assert_message(testbed.listeners[FEED])
+
+
+def check_messages_at_site_loss(has_trigger):
+    """The messages of vehicles with an RTT of 650 ms arrive if their connector's whole site is cut off for 10 s."""
+    testbed = Testbed([FEED], gateway_count=4, connector_count=2, is_started=False)
+    for daemon in testbed.connectors + testbed.gateways:
+        daemon.config["site"] = "ab"[daemon.index % 2]
+        daemon.start_process()
+    # Only some vehicles lose their message.
+    agents = [testbed.create_agent([Link(650)]) for _ in range(12)]
+    for agent in agents:
+        agent.start_process()
+    for agent in agents:
+        require_condition(agent.is_connected, f"connection of {agent.name}")
+    connections = [testbed.open_connection(FEED, agent.index) for agent in agents]
+    _flows = [start_flows(sockets, 0.1) for sockets in connections]
+    time.sleep(5)
+    for daemon in [testbed.connectors[0], *testbed.gateways[::2]]:
+        host = daemon.config["listen"].split(":")[0]
+        drop_packets(f"ip daddr {host}")
+        drop_packets(f"ip saddr {host}")
+    for agent in agents:
+        send_message(FEED, agent.index)
+    time.sleep(10 if has_trigger else 1)
+    run_shell("nft delete table ip faults")
+    for _ in agents:
+        assert_message(testbed.listeners[FEED])
 
 
 def assert_message_after_outage(restarts_connector, restarts_gateway):
