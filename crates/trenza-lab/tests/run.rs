@@ -99,13 +99,20 @@ fn feeds_survive_a_sites_crash_and_a_partition_between_sites() {
 
 #[test]
 #[ignore = "needs root"]
-fn tunnel_keeps_connections_open_through_site_faults() {
-    let arguments = [
-        &PROGRAM_ARGUMENTS[..],
-        &["--tunnel-classes", "monitor,command"],
-    ]
-    .concat();
-    check_real_run(run_scenario(SITE_FAULTS, &arguments));
+fn tunnel_keeps_connections_open_through_every_gateway_fault() {
+    check_tunnel_run(include_str!("gateway_faults.toml"));
+}
+
+#[test]
+#[ignore = "tests/known_issues runs it"]
+fn known_issue_tunnel_keeps_the_bound_through_site_faults() {
+    check_tunnel_run(SITE_FAULTS);
+}
+
+fn check_tunnel_run(text: &str) {
+    let tunnel_arguments = ["--tunnel-classes", "monitor,command"];
+    let arguments = [&PROGRAM_ARGUMENTS[..], &tunnel_arguments].concat();
+    check_real_run(run_scenario(text, &arguments));
 }
 
 #[test]
