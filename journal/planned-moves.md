@@ -1,0 +1,31 @@
+# A planned move on a full modem
+
+## Problem
+
+In `saturated_upgrade.toml`, six feeds fill four fifths of a modem. Their p99.9 age was 861 ms during upgrades and 260 ms otherwise. The first guess was that repeated bytes were the whole cause.
+
+## Options
+
+The p99.9 in ms during the upgrades, on three seeds unless six are given. Each row builds on the last one that was kept.
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| A fresh report before the move, so that only the bytes in flight are repeated | 859 to 1,020 | On a link without a queue |
+| A pause until the old attachment has confirmed everything | 824 to 970 | On a link with one |
+| The role follows the primary's link | 649 to 789 | Yes |
+| No hedge from a connection that is being left | 703 to 805 | No |
+| The move's handshakes take a tenth of the link | 356 to 406; 490 to 592 without the pause | Yes |
+| 6% of the link instead | 375 to 497 | No |
+| The feeds pause in turn, over 1 s or 2.5 s | 498 to 686 | No |
+| The move waits 0.6 s or 1.5 s longer | 414 to 696, on six | No |
+| The new link starts with the old link's rate | 342 to 441 on six, against 356 to 549, but one crash took 1.7 s | No |
+
+The role frame says whether the client is on a backup link. It followed the attachment that was acknowledged last. While only the primary's gateway used the satellite,
+each acknowledgment changed the role and caused the next frame, which took a tenth of the modem for seconds.
+
+Spreading the move out is worse, probably because two congestion controllers then share the modem for longer.
+
+## Left
+
+The result is 356 to 549 ms on six seeds, against a goal of 400. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
+have arrived, which is a change on the wire.
