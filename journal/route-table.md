@@ -41,4 +41,5 @@ Echo requests to eight gateways on each overdue interface, and dials to the firs
 - With an RTT from 250 ms, a failover takes three exchanges, and the loss of a packet in any of them costs a round trip.
 - The checker now holds feeds to the bound at node faults. In 1,000 random schedules with such faults, 21 failed with a first version of that rule, nearly all with several overlapping faults.
   In two traces, the search waited until a second link with a long RTT had failed, and the standby's gateway was dialled late. A sweep that starts at the failure of the fastest link was not tried.
+- A crash just after a pause of the standby still stalls a feed for 1.9 s. Counting a link as overdue despite a queue that only another gateway has reported gave 1.98 s, so that is not the cause, or not all of it.
 - A timeout that follows a past RTT of 5 s delays a hedge by 2 s (`crash_beside_a_long_rtt`).
