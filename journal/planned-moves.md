@@ -27,5 +27,5 @@ Spreading the move out is worse, probably because two congestion controllers the
 
 ## Left
 
-The result is 356 to 549 ms on six seeds, against a goal of 400. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
+The result is 356 to 549 ms on six seeds, against a goal of 400. One run of the programs on a busy host had 829 ms, which was not traced. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
 have arrived, which is a change on the wire.
