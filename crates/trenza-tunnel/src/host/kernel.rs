@@ -47,6 +47,8 @@ pub struct State {
     pub routes: Vec<Route>,
     /// The rules of the protocol `kernel`.
     pub rules: Vec<Rule>,
+    /// The rules of any protocol that can select a route to another host.
+    pub forwarding_rules: Vec<ForwardingRule>,
 }
 
 impl State {
@@ -105,6 +107,18 @@ pub struct Rule {
     pub priority: u32,
     pub action: Action,
     pub selector: Selector,
+}
+
+/// A rule that looks up a table other than `local`, or skips other rules.
+#[derive(Debug)]
+pub struct ForwardingRule {
+    pub family: Family,
+    pub priority: u32,
+    pub has_kernel_protocol: bool,
+    /// If set, the rule matches no other destination.
+    pub destination: Option<IpNet>,
+    /// If set, the rule matches no other input interface.
+    pub input_interface: Option<String>,
 }
 
 /// A packet must satisfy each field that is set.

@@ -17,14 +17,15 @@ use rtnetlink::packet_route::route::{
     RouteAddress, RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
 use rtnetlink::packet_route::rule::{
-    RuleAction, RuleAttribute, RuleMessage, RulePortRange, RuleUidRange,
+    RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange, RuleUidRange,
 };
 use rtnetlink::packet_route::{AddressFamily, IpProtocol};
 use rtnetlink::{Handle, LinkUnspec, MulticastGroup};
 
 use super::HostError;
 use super::kernel::{
-    Action, Address, Family, Link, MAIN_TABLE, Operation, Route, Rule, Selector, State, Target,
+    Action, Address, Family, ForwardingRule, Link, MAIN_TABLE, Operation, Route, Rule, Selector,
+    State, Target,
 };
 
 /// A dump fails if the kernel's tables change meanwhile.
@@ -41,6 +42,14 @@ impl Netlink {
     }
 
     pub async fn read_state(&self) -> Result<State, HostError> {
+        let request_rules = || {
+            self.0
+                .rule()
+                .dump()
+                .match_family(AddressFamily::Unspec)
+                .execute()
+        };
+        let rules = read_dump(request_rules, Some).await?;
         Ok(State {
             links: read_dump(
                 || self.0.link().dump().execute(),
@@ -49,17 +58,8 @@ impl Netlink {
             .await?,
             addresses: read_dump(|| self.0.address().dump().execute(), parse_address).await?,
             routes: read_dump(|| self.0.route().dump().execute(), parse_route).await?,
-            rules: read_dump(
-                || {
-                    self.0
-                        .rule()
-                        .dump()
-                        .match_family(AddressFamily::Unspec)
-                        .execute()
-                },
-                parse_rule,
-            )
-            .await?,
+            forwarding_rules: rules.iter().filter_map(parse_forwarding_rule).collect(),
+            rules: rules.into_iter().filter_map(parse_rule).collect(),
         })
     }
 
@@ -323,6 +323,35 @@ fn encode_route(route: &Route) -> RouteMessage {
     ]);
     (message.attributes).extend(route.source.map(|ip| RouteAttribute::PrefSource(ip.into())));
     message
+}
+
+fn parse_forwarding_rule(message: &RuleMessage) -> Option<ForwardingRule> {
+    let header = &message.header;
+    if !matches!(header.action, RuleAction::ToTable | RuleAction::Goto)
+        || header.table == libc::RT_TABLE_LOCAL
+    {
+        return None;
+    }
+    let mut rule = ForwardingRule {
+        family: parse_family(header.family)?,
+        priority: 0,
+        has_kernel_protocol: false,
+        destination: None,
+        input_interface: None,
+    };
+    for attribute in &message.attributes {
+        match attribute {
+            RuleAttribute::Priority(value) => rule.priority = *value,
+            RuleAttribute::Protocol(RouteProtocol::Kernel) => rule.has_kernel_protocol = true,
+            _ if header.flags.contains(RuleFlags::Invert) => {}
+            RuleAttribute::Destination(ip) => {
+                rule.destination = IpNet::new(*ip, header.dst_len).ok()
+            }
+            RuleAttribute::IifName(name) => rule.input_interface = Some(name.clone()),
+            _ => {}
+        }
+    }
+    Some(rule)
 }
 
 fn parse_rule(message: RuleMessage) -> Option<Rule> {

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use ipnet::IpNet;
 
-use super::HostOptions;
 use super::kernel::{Family, State};
+use super::{HostOptions, RULE_PRIORITY_COUNT};
 
 pub fn list_problems(options: &HostOptions, state: &State) -> Vec<String> {
     let mut problems = Vec::new();
@@ -42,7 +42,29 @@ pub fn list_problems(options: &HostOptions, state: &State) -> Vec<String> {
             ));
         }
     }
+    problems.extend(find_earlier_rules(options, state));
     problems
+}
+
+/// Describes other programs' rules that can route a packet for a remote network before the tunnel's rules do.
+fn find_earlier_rules(options: &HostOptions, state: &State) -> Option<String> {
+    let first_priority = options.policy.as_ref()?.priority;
+    let rules = state.forwarding_rules.iter().filter(|rule| {
+        let is_own = rule.has_kernel_protocol && rule.priority >= first_priority;
+        let may_match = |remote: &IpNet| {
+            Family::from(remote) == rule.family
+                && (rule.destination)
+                    .is_none_or(|network| network.contains(remote) || remote.contains(&network))
+        };
+        rule.priority < first_priority + RULE_PRIORITY_COUNT - 1
+            && !is_own
+            && rule.input_interface.as_ref() != Some(&options.interface)
+            && options.remote_networks.iter().any(may_match)
+    });
+    let priority = rules.map(|rule| rule.priority).min()?;
+    Some(format!(
+        "another program's routing rule with priority {priority} precedes the tunnel's, so what it routes bypasses the tunnel unencrypted; give tunnel.rule_priority a value at least {RULE_PRIORITY_COUNT} below that rule's"
+    ))
 }
 
 /// Describes a vehicle's networks of `family` if there are none, or if the host is in none of them.

@@ -310,8 +310,7 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    #[should_panic(expected = "no warning names the rule")]
-    fn known_issue_an_earlier_rule_that_bypasses_the_tunnel_is_named() {
+    fn an_earlier_rule_that_bypasses_the_tunnel_is_named() {
         let router = create_router();
         // Multi-WAN managers select the LAN's uplink with such rules.
         router.run_script("ip rule add priority 1000 iif lan0 table 101");
@@ -322,6 +321,25 @@ mod namespaces {
             HostStatus::default(),
             "no warning names the rule"
         );
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn only_rules_that_can_bypass_the_tunnel_are_named() {
+        let router = create_router();
+        router.run_script(
+            "ip rule add priority 10 to 10.21.0.0/24 table 101; ip rule add priority 11 iif trenza0 table 102
+            ip rule add priority 12 fwmark 1 unreachable; ip -6 rule add priority 13 table 101
+            ip rule add priority 1001 iif lan0 table 101",
+        );
+        let mut options = create_options(&["10.20.0.0/24"], None);
+        options.policy.as_mut().unwrap().priority = 747;
+        let host = start_host(&router, &options);
+        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev trenza0");
+        assert_eq!(host.get_status(), HostStatus::default());
+        router.run_script("ip rule add priority 20 not to 10.21.0.0/24 table 101");
+        let warnings = router.enter(|| list_warnings(&options)).unwrap();
+        assert!(warnings.concat().contains("priority 20 "), "{warnings:?}");
     }
 
     #[test]
