@@ -43,7 +43,7 @@ pub struct State {
     pub links: Vec<Link>,
     /// The usable addresses of global scope.
     pub addresses: Vec<Address>,
-    /// The routes without a next hop.
+    /// The routes with at most one next hop, which is of their own family.
     pub routes: Vec<Route>,
     /// The rules of the protocol `kernel`.
     pub rules: Vec<Rule>,
@@ -96,9 +96,20 @@ pub struct Route {
 pub enum Target {
     /// The interface with this index.
     Link(u32),
+    /// The router with this address, on the interface with this index.
+    NextHop(u32, IpAddr),
     Unreachable,
     /// The lookup continues with the next rule.
     Throw,
+}
+
+impl Target {
+    pub fn get_link_index(self) -> Option<u32> {
+        match self {
+            Self::Link(index) | Self::NextHop(index, _) => Some(index),
+            Self::Unreachable | Self::Throw => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -136,8 +147,6 @@ pub struct Selector {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum Action {
     Lookup(u32),
-    /// Uses the main table without its default route.
-    LookupSpecific,
     /// Continues at the rule with this priority.
     Goto(u32),
     Unreachable,

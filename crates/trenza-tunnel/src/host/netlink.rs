@@ -14,7 +14,7 @@ use rtnetlink::packet_route::link::{
     LinkMessage, Prop,
 };
 use rtnetlink::packet_route::route::{
-    RouteAddress, RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType,
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteProtocol, RouteScope, RouteType,
 };
 use rtnetlink::packet_route::rule::{
     RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange, RuleUidRange,
@@ -24,8 +24,7 @@ use rtnetlink::{Handle, LinkUnspec, MulticastGroup};
 
 use super::HostError;
 use super::kernel::{
-    Action, Address, Family, ForwardingRule, Link, MAIN_TABLE, Operation, Route, Rule, Selector,
-    State, Target,
+    Action, Address, Family, ForwardingRule, Link, Operation, Route, Rule, Selector, State, Target,
 };
 
 /// A dump fails if the kernel's tables change meanwhile.
@@ -269,6 +268,7 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
         Family::Ipv6 => IpAddr::from(Ipv6Addr::UNSPECIFIED),
     };
     let (mut table, mut metric, mut source, mut link_index) = (header.table.into(), 0, None, None);
+    let mut next_hop = None;
     for attribute in message.attributes {
         match attribute {
             RouteAttribute::Table(value) => table = value,
@@ -276,7 +276,8 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
             RouteAttribute::Oif(index) => link_index = Some(index),
             RouteAttribute::Destination(address) => destination = parse_ip(address)?,
             RouteAttribute::PrefSource(address) => source = parse_ip(address),
-            RouteAttribute::Gateway(_) | RouteAttribute::Via(_) | RouteAttribute::MultiPath(_) => {
+            RouteAttribute::Gateway(address) => next_hop = Some(parse_ip(address)?),
+            RouteAttribute::Via(_) | RouteAttribute::MultiPath(_) => {
                 return None;
             }
             _ => {}
@@ -286,7 +287,10 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
         table,
         destination: IpNet::new(destination, header.destination_prefix_length).ok()?,
         target: match header.kind {
-            RouteType::Unicast => Target::Link(link_index?),
+            RouteType::Unicast => match next_hop {
+                Some(ip) => Target::NextHop(link_index?, ip),
+                None => Target::Link(link_index?),
+            },
             RouteType::Unreachable => Target::Unreachable,
             RouteType::Throw => Target::Throw,
             _ => return None,
@@ -311,6 +315,15 @@ fn encode_route(route: &Route) -> RouteMessage {
     header.kind = match route.target {
         Target::Link(index) => {
             message.attributes.push(RouteAttribute::Oif(index));
+            RouteType::Unicast
+        }
+        Target::NextHop(index, ip) => {
+            message.attributes.extend([
+                RouteAttribute::Oif(index),
+                RouteAttribute::Gateway(ip.into()),
+            ]);
+            // The next hop would otherwise be resolved through the rules, which may lead into the tunnel.
+            header.flags.insert(RouteFlags::OnLink);
             RouteType::Unicast
         }
         Target::Unreachable => RouteType::Unreachable,
@@ -359,7 +372,6 @@ fn parse_rule(message: RuleMessage) -> Option<Rule> {
     if !has_attribute(RuleAttribute::Protocol(RouteProtocol::Kernel)) {
         return None;
     }
-    let is_specific = has_attribute(RuleAttribute::SuppressPrefixLen(0));
     let (mut selector, mut priority, mut table, mut target) = (Selector::default(), 0, 0, 0);
     for attribute in message.attributes {
         match attribute {
@@ -381,7 +393,6 @@ fn parse_rule(message: RuleMessage) -> Option<Rule> {
         family: parse_family(message.header.family)?,
         priority,
         action: match message.header.action {
-            RuleAction::ToTable if is_specific => Action::LookupSpecific,
             RuleAction::ToTable => Action::Lookup(table),
             RuleAction::Goto => Action::Goto(target),
             RuleAction::Unreachable => Action::Unreachable,
@@ -399,13 +410,6 @@ fn encode_rule(rule: &Rule) -> RuleMessage {
     message.header.src_len = selector.source.map_or(0, |ip| IpNet::from(ip).prefix_len());
     (message.header.action, message.attributes) = match rule.action {
         Action::Lookup(table) => (RuleAction::ToTable, vec![RuleAttribute::Table(table)]),
-        Action::LookupSpecific => (
-            RuleAction::ToTable,
-            vec![
-                RuleAttribute::Table(MAIN_TABLE),
-                RuleAttribute::SuppressPrefixLen(0),
-            ],
-        ),
         Action::Goto(priority) => (RuleAction::Goto, vec![RuleAttribute::Goto(priority)]),
         Action::Unreachable => (RuleAction::Unreachable, Vec::new()),
         Action::Nop => (RuleAction::Nop, Vec::new()),

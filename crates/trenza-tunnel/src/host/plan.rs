@@ -5,10 +5,13 @@
 //! | Offset | Packets | Action |
 //! | --- | --- | --- |
 //! | 0 | Outer packets, name lookups on an uplink, and those of a socket bound to an uplink | Skip to offset 4 |
-//! | 1, 2 | From the device | The main table without its default route, or else unreachable |
+//! | 1, 2 | From the device | The inbound table, or else unreachable |
 //! | 3 | All | The tunnel's table |
+//!
+//! Invariant: the inbound table has no route to an uplink's network. Its routes are copies, which the kernel removes
+//! with their interface, so no change of the main table leads a packet from the device to an uplink.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -20,6 +23,8 @@ use super::{HostOptions, RULE_PRIORITY_COUNT, RoutingPolicy, Uplink};
 
 /// Above the metrics that DHCP clients give attached networks, which win at an equal prefix length.
 const DEVICE_METRIC: u32 = 32_768;
+/// The distance of the inbound table's ID from [`RoutingPolicy::table`].
+const INBOUND_TABLE_OFFSET: u32 = 1_000_000;
 const DNS_PORT: u16 = 53;
 /// Link-local, multicast and broadcast destinations, which a short tunnelled prefix would otherwise capture.
 const LINK_SCOPE_NETWORKS: [&str; 5] = [
@@ -54,6 +59,7 @@ impl Plan {
             .map_or(MAIN_TABLE, |policy| policy.table);
         if let Some(policy) = &options.policy {
             plan.add_local_routes(options, policy, state);
+            plan.add_inbound_routes(options, policy, state);
             for family in BTreeSet::from_iter(options.remote_networks.iter().map(Family::from)) {
                 plan.add_rules(options, policy, state, family);
             }
@@ -122,7 +128,7 @@ impl Plan {
             Target::Unreachable if route.metric == refusal_metric => true,
             _ => {
                 route.has_kernel_protocol
-                    && policy.is_some_and(|policy| policy.table == route.table)
+                    && policy.is_some_and(|policy| list_tables(policy).contains(&route.table))
             }
         };
         let rules =
@@ -166,19 +172,7 @@ impl Plan {
         // A copy ends with its interface's address. A `throw` route would then lead to the default route.
         let mut attached = Vec::from_iter(list_attached_routes(options, state));
         attached.retain(|route| is_tunnelled(&route.destination));
-        attached.sort_by_key(|route| route.metric);
-        for (index, route) in attached.iter().enumerate() {
-            let rank = attached[..index]
-                .iter()
-                .filter(|other| other.destination == route.destination)
-                .count();
-            self.routes.push(create_route(
-                policy.table,
-                route.destination,
-                route.target,
-                1 + rank as u32,
-            ));
-        }
+        self.copy_routes(attached, policy.table);
         for network in &options.local_networks {
             if let Some(link_index) = self.device_index
                 && network.prefix_len() == network.max_prefix_len()
@@ -189,6 +183,38 @@ impl Plan {
                     ip: network.addr(),
                 });
             }
+        }
+    }
+
+    /// Copies the main table's routes to the inbound table, except those that lead out of the vehicle.
+    fn add_inbound_routes(&mut self, options: &HostOptions, policy: &RoutingPolicy, state: &State) {
+        let is_inbound = |route: &&Route| {
+            let family = Family::from(&route.destination);
+            let index = route.target.get_link_index();
+            route.table == MAIN_TABLE
+                && index != self.device_index
+                && (state.links.iter()).any(|link| Some(link.index) == index && link.has_carrier)
+                && (options.remote_networks.iter()).any(|remote| Family::from(remote) == family)
+                && !is_link_scope(&route.destination)
+                && !is_uplink_route(options, policy, state, route)
+        };
+        let routes = Vec::from_iter(state.routes.iter().filter(is_inbound));
+        self.copy_routes(routes, compute_table(policy, INBOUND_TABLE_OFFSET));
+    }
+
+    /// The copies for one destination keep the order of their metrics, and are better than the device's route.
+    fn copy_routes(&mut self, mut routes: Vec<&Route>, table: u32) {
+        routes.sort_by_key(|route| (route.metric, route.target.get_link_index()));
+        let mut route_counts = BTreeMap::new();
+        for route in routes {
+            let metric = route_counts.entry(route.destination).or_insert(0);
+            *metric += 1;
+            self.routes.push(create_route(
+                table,
+                route.destination,
+                route.target,
+                *metric,
+            ));
         }
     }
 
@@ -215,8 +241,8 @@ impl Plan {
         for selector in list_exemptions(options, policy, state, family) {
             add_rule(0, Action::Goto(policy.priority + last_offset), selector);
         }
-        // While the LAN is down, its packets would otherwise follow the default route, unencrypted.
-        for (offset, action) in [(1, Action::LookupSpecific), (2, Action::Unreachable)] {
+        let inbound_table = compute_table(policy, INBOUND_TABLE_OFFSET);
+        for (offset, action) in [(1, Action::Lookup(inbound_table)), (2, Action::Unreachable)] {
             let input_interface = Some(options.interface.clone());
             add_rule(
                 offset,
@@ -229,6 +255,45 @@ impl Plan {
         }
         add_rule(3, Action::Lookup(policy.table), Selector::default());
     }
+}
+
+/// The ID of a further table, which is never one of the kernel's.
+fn compute_table(policy: &RoutingPolicy, offset: u32) -> u32 {
+    (policy.table.checked_add(offset)).unwrap_or_else(|| policy.table - offset)
+}
+
+fn list_tables(policy: &RoutingPolicy) -> [u32; 2] {
+    [0, INBOUND_TABLE_OFFSET].map(|offset| compute_table(policy, offset))
+}
+
+fn is_link_scope(destination: &IpNet) -> bool {
+    let mut networks = LINK_SCOPE_NETWORKS
+        .iter()
+        .flat_map(|text| text.parse::<IpNet>());
+    networks.any(|network| network.contains(destination))
+}
+
+/// Whether `route` is a default route or uses an uplink's interface. An interface can serve an uplink and the LAN,
+/// so a route inside the local networks is none if that interface has an address in them.
+fn is_uplink_route(
+    options: &HostOptions,
+    policy: &RoutingPolicy,
+    state: &State,
+    route: &Route,
+) -> bool {
+    let index = route.target.get_link_index();
+    let addresses = state.addresses.iter();
+    let ips = addresses
+        .filter(|address| Some(address.link_index) == index)
+        .map(|address| address.ip);
+    let is_uplink = policy.uplinks.iter().any(|uplink| match uplink {
+        Uplink::Interface(name) => state.find_link(name).map(|link| link.index) == index,
+        Uplink::Address(address) => ips.clone().any(|ip| ip == address.to_canonical()),
+    });
+    let is_lan = options.local_networks.iter().any(|network| {
+        network.contains(&route.destination) && ips.clone().any(|ip| network.contains(&ip))
+    });
+    route.destination.prefix_len() == 0 || (is_uplink && !is_lan)
 }
 
 /// The packets that bypass the tunnel. They are selected without a firewall mark, so the check of `rp_filter`

@@ -296,8 +296,7 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    #[should_panic(expected = "unencrypted on an uplink")]
-    fn known_issue_an_uplinks_route_takes_no_packets_from_the_tunnel() {
+    fn an_uplinks_route_takes_no_packets_from_the_tunnel() {
         let router = create_router();
         let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
         // A DHCP server's classless route, or a carrier's large network, covers the LAN.
@@ -306,6 +305,48 @@ mod namespaces {
         expect_route(&router, query, "dev lan0");
         router.run_script("ip link set lan0 down");
         assert_no_uplink_route(&router, query);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn packets_from_the_tunnel_follow_only_the_lans_routes() {
+        let router = create_router();
+        router.run_script(
+            "ip route add 10.64.0.18/32 via 100.64.1.1; ip route add fd00:64::2/128 via 2001:db8::1
+            ip route add 192.168.7.0/24 via 10.64.0.19; ip route add fd00:77::/64 via fd00:64::3
+            ip route add fd00:78::/64 via fe80::3 dev lan0",
+        );
+        let options = create_options(&["0.0.0.0/0", "::/0"], None);
+        let host = start_host(&router, &options);
+        for (query, expected) in [
+            ("10.64.0.18 from 10.20.0.5", "dev lan0"),
+            ("fd00:64::2 from fd00:20::5", "dev lan0"),
+            ("192.168.7.1 from 10.20.0.5", "via 10.64.0.19"),
+            ("fd00:77::1 from fd00:20::5", "via fd00:64::3"),
+            ("fd00:78::1 from fd00:20::5", "via fe80::3"),
+            ("100.64.1.1 from 10.20.0.5", "unreachable"),
+        ] {
+            expect_route(&router, &format!("{query} iif trenza0"), expected);
+        }
+        router.run_script("ip route del 192.168.7.0/24");
+        expect_route(
+            &router,
+            "192.168.7.1 from 10.20.0.5 iif trenza0",
+            "unreachable",
+        );
+        drop(host);
+        router.enter(|| unblock_networks(&options)).unwrap();
+        assert!(!dump_tables(&router).contains("7470"));
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn an_uplink_can_share_the_lans_interface() {
+        let router = create_router();
+        let mut options = create_options(&["10.20.0.0/24"], None);
+        options.policy.as_mut().unwrap().uplinks = vec![Uplink::Interface("lan0".into())];
+        let _host = start_host(&router, &options);
+        expect_route(&router, "10.64.0.18 from 10.20.0.5 iif trenza0", "dev lan0");
     }
 
     #[test]
