@@ -26,6 +26,11 @@ The connector needs no rule, since gateways are not in `vehicle_networks`. Its r
 - An attached network inside a tunnelled prefix gets a copy of its route in the tunnel's table. A `throw` route would stay after the vehicle had left that Wi-Fi with its agent stopped, and lead to the default route.
   Only networks that hold one of the host's own addresses count, so a DHCP server's classless routes attract nothing.
 - Packets from the tunnel may not use the default route. While the LAN's interface was down, they would have left through a cellular link.
+  `suppress_prefixlength 0` on the main table was not enough: an uplink's `10.0.0.0/8` still took them. They now have a table with copies of the routes that use no uplink.
+  Refusing each of an uplink's routes was not built, since a new route would leak until its notification was handled.
+- An uplink's attached network took the LAN's packets too. Its copy is now in a table for the host's own packets, which still need the station's devices.
+  That table repeats the tunnel's routes, because a table with only a carrier's large network would hide the more specific LAN.
+- Another program's earlier rule is named in the status. The main table still cannot refuse a prefix that may hold a gateway: outer packets would need copies of every uplink's routes.
 - The rules and the refusing routes have the protocol `kernel`, which systemd-networkd does not remove (systemd pull request 19287). Other removals are repaired from netlink notifications.
   Between a flush and its repair, a second `unreachable` route in the main table refuses, unless a gateway might need that prefix.
 - A multi-queue TUN device accepts a second process's queues without an error, and gives it half of the flows. An abstract socket with the device's name is therefore the lock.

@@ -1,7 +1,8 @@
 //! The host's side of a tunnel: its device, routes and routing rules.
 //!
-//! Invariant: a packet for a tunnelled network enters the device or is refused. Only the tunnel's own packets
-//! and those for a directly attached network go elsewhere. The refusing routes and the rules outlive the
+//! Invariant: a packet for a tunnelled network enters the device or is refused. Only the tunnel's own packets,
+//! those for an attached LAN and the host's own for an uplink's attached network go elsewhere.
+//! The refusing routes and the rules outlive the
 //! process, and whatever another program removes is restored. No global setting is changed.
 
 mod kernel;
@@ -52,7 +53,7 @@ pub struct HostOptions {
 /// The rules of a host whose outer packets may have a destination in a tunnelled network.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct RoutingPolicy {
-    /// The routing table of the tunnel.
+    /// The routing table of the tunnel. The tables 1,000,000 and 2,000,000 above it are used too.
     pub table: u32,
     /// The first of the [`RULE_PRIORITY_COUNT`] priorities.
     pub priority: u32,

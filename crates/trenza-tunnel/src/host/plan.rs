@@ -6,10 +6,11 @@
 //! | --- | --- | --- |
 //! | 0 | Outer packets, name lookups on an uplink, and those of a socket bound to an uplink | Skip to offset 4 |
 //! | 1, 2 | From the device | The inbound table, or else unreachable |
+//! | 2 | The host's own | The host's table: the tunnel's table and the uplinks' attached networks |
 //! | 3 | All | The tunnel's table |
 //!
-//! Invariant: the inbound table has no route to an uplink's network. Its routes are copies, which the kernel removes
-//! with their interface, so no change of the main table leads a packet from the device to an uplink.
+//! Invariant: only the host's table has routes to an uplink's network. The routes to other interfaces are copies,
+//! which the kernel removes with their interface, so no change of the main table forwards tunnelled packets to an uplink.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -25,6 +26,8 @@ use super::{HostOptions, RULE_PRIORITY_COUNT, RoutingPolicy, Uplink};
 const DEVICE_METRIC: u32 = 32_768;
 /// The distance of the inbound table's ID from [`RoutingPolicy::table`].
 const INBOUND_TABLE_OFFSET: u32 = 1_000_000;
+/// The same for the table of the host's own packets.
+const HOST_TABLE_OFFSET: u32 = 2_000_000;
 const DNS_PORT: u16 = 53;
 /// Link-local, multicast and broadcast destinations, which a short tunnelled prefix would otherwise capture.
 const LINK_SCOPE_NETWORKS: [&str; 5] = [
@@ -53,10 +56,10 @@ impl Plan {
             device_index: device.map(|link| link.index),
             ..Self::default()
         };
-        let table = options
-            .policy
-            .as_ref()
-            .map_or(MAIN_TABLE, |policy| policy.table);
+        let tables = match &options.policy {
+            Some(policy) => vec![policy.table, compute_table(policy, HOST_TABLE_OFFSET)],
+            None => vec![MAIN_TABLE],
+        };
         if let Some(policy) = &options.policy {
             plan.add_local_routes(options, policy, state);
             plan.add_inbound_routes(options, policy, state);
@@ -66,12 +69,12 @@ impl Plan {
         }
         for network in &options.remote_networks {
             if let Some(device) = device {
-                plan.routes.push(Route {
+                plan.routes.extend(tables.iter().map(|&table| Route {
                     source: select_source(options, state, network.into()),
                     // Routing daemons do not redistribute routes of the protocol `kernel`.
                     has_kernel_protocol: false,
                     ..create_route(table, *network, Target::Link(device.index), DEVICE_METRIC)
-                });
+                }));
             }
             let refuse = |table| {
                 create_route(
@@ -81,7 +84,7 @@ impl Plan {
                     compute_refusal_metric(options),
                 )
             };
-            plan.routes.push(refuse(table));
+            plan.routes.extend(tables.iter().copied().map(refuse));
             // The main table also refuses while the rules are missing, unless outer packets need it.
             let may_hold_gateway =
                 |(ip, _): &(Option<IpAddr>, u16)| ip.is_none_or(|ip| network.contains(&ip));
@@ -157,21 +160,22 @@ impl Plan {
                 .iter()
                 .any(|remote| remote.contains(network))
         };
+        let host_table = compute_table(policy, HOST_TABLE_OFFSET);
         let link_scope = LINK_SCOPE_NETWORKS.iter().flat_map(|text| text.parse());
         for network in link_scope
             .chain(options.local_networks.iter().copied())
             .filter(is_tunnelled)
         {
-            self.routes.push(create_route(
-                policy.table,
-                network,
-                Target::Throw,
-                DEVICE_METRIC - 1,
-            ));
+            self.routes.extend(
+                [policy.table, host_table]
+                    .map(|table| create_route(table, network, Target::Throw, DEVICE_METRIC - 1)),
+            );
         }
         // A copy ends with its interface's address. A `throw` route would then lead to the default route.
         let mut attached = Vec::from_iter(list_attached_routes(options, state));
         attached.retain(|route| is_tunnelled(&route.destination));
+        self.copy_routes(attached.clone(), host_table);
+        attached.retain(|route| !is_uplink_route(options, policy, state, route));
         self.copy_routes(attached, policy.table);
         for network in &options.local_networks {
             if let Some(link_index) = self.device_index
@@ -253,6 +257,15 @@ impl Plan {
                 },
             );
         }
+        let own_packets = Selector {
+            input_interface: Some("lo".into()),
+            ..Selector::default()
+        };
+        add_rule(
+            2,
+            Action::Lookup(compute_table(policy, HOST_TABLE_OFFSET)),
+            own_packets,
+        );
         add_rule(3, Action::Lookup(policy.table), Selector::default());
     }
 }
@@ -262,8 +275,8 @@ fn compute_table(policy: &RoutingPolicy, offset: u32) -> u32 {
     (policy.table.checked_add(offset)).unwrap_or_else(|| policy.table - offset)
 }
 
-fn list_tables(policy: &RoutingPolicy) -> [u32; 2] {
-    [0, INBOUND_TABLE_OFFSET].map(|offset| compute_table(policy, offset))
+fn list_tables(policy: &RoutingPolicy) -> [u32; 3] {
+    [0, INBOUND_TABLE_OFFSET, HOST_TABLE_OFFSET].map(|offset| compute_table(policy, offset))
 }
 
 fn is_link_scope(destination: &IpNet) -> bool {
@@ -420,8 +433,11 @@ pub fn list_overlaps(options: &HostOptions, state: &State) -> Vec<String> {
             .iter()
             .find(|link| Target::Link(link.index) == route.target);
         let (local, name) = (route.destination, link.map_or("", |link| &link.name));
+        let is_uplink = (options.policy.as_ref())
+            .is_some_and(|policy| is_uplink_route(options, policy, state, route));
         for remote in &options.remote_networks {
             let effect = match (remote.contains(&local), local.contains(remote)) {
+                (true, _) if is_uplink => format!("this host's own packets for {local} stay local"),
                 (true, _) => format!("packets for {local} stay local"),
                 (false, true) => format!("packets for {remote} enter the tunnel"),
                 (false, false) => continue,

@@ -181,7 +181,8 @@ mod namespaces {
         expect_route(&router, "10.20.0.131", "dev wwan1");
         expect_route(&router, &query, "dev trenza0");
         router.run_script("ip route del 10.20.0.0/25; ip address add 10.20.0.2/24 dev wwan1");
-        expect_route(&router, &query, "dev wwan1");
+        expect_route(&router, "10.20.0.5", "dev wwan1");
+        expect_route(&router, &query, "dev trenza0");
         let warnings = host.get_status().warnings;
         let expected = "10.20.0.0/24 overlaps 10.20.0.0/24 on interface \"wwan1\"";
         assert!(
@@ -191,6 +192,7 @@ mod namespaces {
         drop(host);
         router.run_script("ip address flush dev wwan1");
         expect_route(&router, &query, REFUSED);
+        expect_route(&router, "10.20.0.5", REFUSED);
     }
 
     #[test]
@@ -286,8 +288,7 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    #[should_panic(expected = "unencrypted on an uplink")]
-    fn known_issue_an_uplinks_network_takes_no_packets_from_the_lan() {
+    fn an_uplinks_network_takes_no_packets_from_the_lan() {
         let router = create_router();
         router.run_script("ip address add 10.20.0.2/24 dev wwan0");
         let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
