@@ -1,5 +1,6 @@
 //! The kernel's interfaces, addresses, routes and rules, as far as a tunnel depends on them.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::IpAddr;
 
@@ -45,6 +46,8 @@ pub struct State {
     pub addresses: Vec<Address>,
     /// The routes with at most one next hop, which is of their own family.
     pub routes: Vec<Route>,
+    /// The family and the interface index of each default route in `routes`.
+    pub default_routes: BTreeSet<(Family, Option<u32>)>,
     /// The rules of the protocol `kernel`.
     pub rules: Vec<Rule>,
     /// The rules of any protocol that can select a route to another host.

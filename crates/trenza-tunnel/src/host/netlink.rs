@@ -49,14 +49,28 @@ impl Netlink {
                 .execute()
         };
         let rules = read_dump(request_rules, Some).await?;
-        Ok(State {
-            links: read_dump(
-                || self.0.link().dump().execute(),
-                |message| Some(parse_link(message)),
+        let links = read_dump(
+            || self.0.link().dump().execute(),
+            |message| Some(parse_link(message)),
+        )
+        .await?;
+        let addresses = read_dump(|| self.0.address().dump().execute(), parse_address).await?;
+        let routes = read_dump(|| self.0.route().dump().execute(), parse_route).await?;
+        let default_routes = (routes
+            .iter()
+            .filter(|route| route.destination.prefix_len() == 0))
+        .map(|route| {
+            (
+                Family::from(&route.destination),
+                route.target.get_link_index(),
             )
-            .await?,
-            addresses: read_dump(|| self.0.address().dump().execute(), parse_address).await?,
-            routes: read_dump(|| self.0.route().dump().execute(), parse_route).await?,
+        })
+        .collect();
+        Ok(State {
+            links,
+            addresses,
+            routes,
+            default_routes,
             forwarding_rules: rules.iter().filter_map(parse_forwarding_rule).collect(),
             rules: rules.into_iter().filter_map(parse_rule).collect(),
         })

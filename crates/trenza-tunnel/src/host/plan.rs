@@ -286,8 +286,8 @@ fn is_link_scope(destination: &IpNet) -> bool {
     networks.any(|network| network.contains(destination))
 }
 
-/// Whether `route` is a default route or uses an uplink's interface. An interface can serve an uplink and the LAN,
-/// so a route inside the local networks is none if that interface has an address in them.
+/// Whether `route` leads out of the vehicle: its interface is an uplink's or has a default route in any table.
+/// One interface can also serve the LAN, so the routes inside a local network that only it has are excepted.
 fn is_uplink_route(
     options: &HostOptions,
     policy: &RoutingPolicy,
@@ -295,18 +295,25 @@ fn is_uplink_route(
     route: &Route,
 ) -> bool {
     let index = route.target.get_link_index();
-    let addresses = state.addresses.iter();
-    let ips = addresses
-        .filter(|address| Some(address.link_index) == index)
-        .map(|address| address.ip);
+    let is_on_link = |address: &Address| Some(address.link_index) == index;
     let is_uplink = policy.uplinks.iter().any(|uplink| match uplink {
         Uplink::Interface(name) => state.find_link(name).map(|link| link.index) == index,
-        Uplink::Address(address) => ips.clone().any(|ip| ip == address.to_canonical()),
+        Uplink::Address(ip) => (state.addresses.iter())
+            .any(|address| is_on_link(address) && address.ip == ip.to_canonical()),
     });
+    let has_default_route = state
+        .default_routes
+        .contains(&(Family::from(&route.destination), index));
     let is_lan = options.local_networks.iter().any(|network| {
-        network.contains(&route.destination) && ips.clone().any(|ip| network.contains(&ip))
+        let mut addresses = state
+            .addresses
+            .iter()
+            .filter(|address| network.contains(&address.ip));
+        network.contains(&route.destination)
+            && addresses.next().is_some_and(is_on_link)
+            && addresses.all(is_on_link)
     });
-    route.destination.prefix_len() == 0 || (is_uplink && !is_lan)
+    (is_uplink || has_default_route) && !is_lan
 }
 
 /// The packets that bypass the tunnel. They are selected without a firewall mark, so the check of `rp_filter`

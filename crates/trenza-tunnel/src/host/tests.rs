@@ -342,6 +342,20 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
+    fn an_unlisted_uplink_with_the_lans_addresses_takes_no_packets() {
+        let router = create_router();
+        router.run_script(
+            "ip address add 10.64.0.21/30 dev wwan1; ip address add 10.20.0.2/24 dev wwan1",
+        );
+        let mut options = create_options(&["10.20.0.0/24"], None);
+        options.policy.as_mut().unwrap().uplinks.pop();
+        let _host = start_host(&router, &options);
+        expect_route(&router, "10.64.0.22 from 10.20.0.5 iif trenza0", "dev lan0");
+        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev trenza0");
+    }
+
+    #[test]
+    #[ignore = "needs root"]
     fn an_uplink_can_share_the_lans_interface() {
         let router = create_router();
         let mut options = create_options(&["10.20.0.0/24"], None);
