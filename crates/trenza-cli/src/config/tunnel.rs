@@ -20,7 +20,8 @@ const MAX_INTERFACE_LENGTH: usize = 15;
 /// The priority of the rule that selects the main table.
 const MAIN_RULE_PRIORITY: u32 = 32_766;
 const DEFAULT_ROUTING_TABLE: u32 = 7470;
-const DEFAULT_RULE_PRIORITY: u32 = 7470;
+/// Before the rules of multi-WAN managers: those of OpenWrt's mwan3 begin at 1001.
+const DEFAULT_RULE_PRIORITY: u32 = 747;
 
 /// An agent's `[tunnel]`.
 #[derive(Clone, Debug, Deserialize, PartialEq)]
