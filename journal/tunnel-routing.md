@@ -30,9 +30,11 @@ The connector needs no rule, since gateways are not in `vehicle_networks`. Its r
   Refusing each of an uplink's routes was not built, since a new route would leak until its notification was handled.
 - An uplink's attached network took the LAN's packets too. Its copy is now in a table for the host's own packets, which still need the station's devices.
   That table repeats the tunnel's routes, because a table with only a carrier's large network would hide the more specific LAN.
-- Another program's earlier rule is named in the status. The main table still cannot refuse a prefix that may hold a gateway: outer packets would need copies of every uplink's routes.
+- Another program's earlier rule is named in the status. The default priority moved from 7470 to 747, before mwan3's 1001.
 - The rules and the refusing routes have the protocol `kernel`, which systemd-networkd does not remove (systemd pull request 19287). Other removals are repaired from netlink notifications.
-  Between a flush and its repair, a second `unreachable` route in the main table refuses, unless a gateway might need that prefix.
+  Between a flush and its repair, a second `unreachable` route in the main table refuses. If a gateway might need that prefix, it is a `throw` route instead:
+  only outer packets have a rule after the main table's, which leads to copies of the hidden routes. A tunnelled default route has no such protection.
+  Two `/1` routes would give it, but were not built, since they would also hide the default route from other programs' earlier rules.
 - A multi-queue TUN device accepts a second process's queues without an error, and gives it half of the flows. An abstract socket with the device's name is therefore the lock.
 
 ## A stall that was the test's own

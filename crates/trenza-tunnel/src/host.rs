@@ -53,9 +53,9 @@ pub struct HostOptions {
 /// The rules of a host whose outer packets may have a destination in a tunnelled network.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct RoutingPolicy {
-    /// The routing table of the tunnel. The tables 1,000,000 and 2,000,000 above it are used too.
+    /// The routing table of the tunnel. The tables 1, 2 and 3 million above it are used too.
     pub table: u32,
-    /// The first of the [`RULE_PRIORITY_COUNT`] priorities.
+    /// The first of the [`RULE_PRIORITY_COUNT`] priorities. The priority 32,768 above it is used too.
     pub priority: u32,
     /// What the outer packets are sent from.
     pub uplinks: Vec<Uplink>,

@@ -44,7 +44,7 @@ pub struct State {
     pub links: Vec<Link>,
     /// The usable addresses of global scope.
     pub addresses: Vec<Address>,
-    /// The routes with at most one next hop, which is of their own family.
+    /// One route for each next hop, unless that is of another family.
     pub routes: Vec<Route>,
     /// The family and the interface index of each default route in `routes`.
     pub default_routes: BTreeSet<(Family, Option<u32>)>,

@@ -14,7 +14,8 @@ use rtnetlink::packet_route::link::{
     LinkMessage, Prop,
 };
 use rtnetlink::packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteProtocol, RouteScope, RouteType,
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHop, RouteNextHopAttribute,
+    RouteProtocol, RouteScope, RouteType,
 };
 use rtnetlink::packet_route::rule::{
     RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange, RuleUidRange,
@@ -55,7 +56,9 @@ impl Netlink {
         )
         .await?;
         let addresses = read_dump(|| self.0.address().dump().execute(), parse_address).await?;
-        let routes = read_dump(|| self.0.route().dump().execute(), parse_route).await?;
+        let routes = read_dump(|| self.0.route().dump().execute(), parse_route)
+            .await?
+            .concat();
         let default_routes = (routes
             .iter()
             .filter(|route| route.destination.prefix_len() == 0))
@@ -270,7 +273,8 @@ fn encode_address(address: &Address) -> AddressMessage {
     message
 }
 
-fn parse_route(message: RouteMessage) -> Option<Route> {
+/// Returns a route for each next hop.
+fn parse_route(message: RouteMessage) -> Option<Vec<Route>> {
     let parse_ip = |address| match address {
         RouteAddress::Inet(ip) => Some(IpAddr::from(ip)),
         RouteAddress::Inet6(ip) => Some(IpAddr::from(ip)),
@@ -282,7 +286,7 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
         Family::Ipv6 => IpAddr::from(Ipv6Addr::UNSPECIFIED),
     };
     let (mut table, mut metric, mut source, mut link_index) = (header.table.into(), 0, None, None);
-    let mut next_hop = None;
+    let (mut next_hop, mut hops) = (None, Vec::new());
     for attribute in message.attributes {
         match attribute {
             RouteAttribute::Table(value) => table = value,
@@ -291,28 +295,42 @@ fn parse_route(message: RouteMessage) -> Option<Route> {
             RouteAttribute::Destination(address) => destination = parse_ip(address)?,
             RouteAttribute::PrefSource(address) => source = parse_ip(address),
             RouteAttribute::Gateway(address) => next_hop = Some(parse_ip(address)?),
-            RouteAttribute::Via(_) | RouteAttribute::MultiPath(_) => {
-                return None;
-            }
+            RouteAttribute::MultiPath(items) => hops = items,
+            RouteAttribute::Via(_) => return None,
             _ => {}
         }
     }
-    Some(Route {
+    let create_target = |index, next_hop: Option<IpAddr>| {
+        next_hop.map_or(Target::Link(index), |ip| Target::NextHop(index, ip))
+    };
+    let parse_hop = |hop: RouteNextHop| {
+        let mut next_hop = None;
+        for attribute in hop.attributes {
+            match attribute {
+                RouteNextHopAttribute::Gateway(address) => next_hop = Some(parse_ip(address)?),
+                RouteNextHopAttribute::Via(_) => return None,
+                _ => {}
+            }
+        }
+        Some(create_target(hop.interface_index, next_hop))
+    };
+    let targets = match header.kind {
+        RouteType::Unicast if hops.is_empty() => vec![create_target(link_index?, next_hop)],
+        RouteType::Unicast => hops.into_iter().filter_map(parse_hop).collect(),
+        RouteType::Unreachable => vec![Target::Unreachable],
+        RouteType::Throw => vec![Target::Throw],
+        _ => return None,
+    };
+    let destination = IpNet::new(destination, header.destination_prefix_length).ok()?;
+    let routes = targets.into_iter().map(|target| Route {
         table,
-        destination: IpNet::new(destination, header.destination_prefix_length).ok()?,
-        target: match header.kind {
-            RouteType::Unicast => match next_hop {
-                Some(ip) => Target::NextHop(link_index?, ip),
-                None => Target::Link(link_index?),
-            },
-            RouteType::Unreachable => Target::Unreachable,
-            RouteType::Throw => Target::Throw,
-            _ => return None,
-        },
+        destination,
+        target,
         metric,
         source,
         has_kernel_protocol: header.protocol == RouteProtocol::Kernel,
-    })
+    });
+    Some(routes.collect())
 }
 
 fn encode_route(route: &Route) -> RouteMessage {

@@ -8,8 +8,9 @@
 //! | 1, 2 | From the device | The inbound table, or else unreachable |
 //! | 2 | The host's own | The host's table: the tunnel's table and the uplinks' attached networks |
 //! | 3 | All | The tunnel's table |
+//! | 32,768 | Those of offset 0, after a `throw` route in the main table | The outer table |
 //!
-//! Invariant: only the host's table has routes to an uplink's network. The routes to other interfaces are copies,
+//! Invariant: only the host's and the outer table have routes to uplinks. The routes to other interfaces are copies,
 //! which the kernel removes with their interface, so no change of the main table forwards tunnelled packets to an uplink.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,10 @@ const DEVICE_METRIC: u32 = 32_768;
 const INBOUND_TABLE_OFFSET: u32 = 1_000_000;
 /// The same for the table of the host's own packets.
 const HOST_TABLE_OFFSET: u32 = 2_000_000;
+/// The same for the table of outer packets.
+const OUTER_TABLE_OFFSET: u32 = 3_000_000;
+/// Puts a rule after those of the tables `main` and `default`.
+const OUTER_RULE_OFFSET: u32 = 32_768;
 const DNS_PORT: u16 = 53;
 /// Link-local, multicast and broadcast destinations, which a short tunnelled prefix would otherwise capture.
 const LINK_SCOPE_NETWORKS: [&str; 5] = [
@@ -63,6 +68,7 @@ impl Plan {
         if let Some(policy) = &options.policy {
             plan.add_local_routes(options, policy, state);
             plan.add_inbound_routes(options, policy, state);
+            plan.add_outer_routes(options, policy, state);
             for family in BTreeSet::from_iter(options.remote_networks.iter().map(Family::from)) {
                 plan.add_rules(options, policy, state, family);
             }
@@ -85,13 +91,19 @@ impl Plan {
                 )
             };
             plan.routes.extend(tables.iter().copied().map(refuse));
-            // The main table also refuses while the rules are missing, unless outer packets need it.
-            let may_hold_gateway =
-                |(ip, _): &(Option<IpAddr>, u16)| ip.is_none_or(|ip| network.contains(&ip));
-            if (options.policy.as_ref())
-                .is_some_and(|policy| !policy.gateways.iter().any(may_hold_gateway))
-            {
-                plan.routes.push(refuse(MAIN_TABLE));
+            // The main table also refuses while the rules are missing.
+            if let Some(policy) = &options.policy {
+                let target = match may_hold_gateway(policy, network) {
+                    true => Target::Throw,
+                    false => Target::Unreachable,
+                };
+                // An uplink's default route would take precedence anyway.
+                if network.prefix_len() > 0 {
+                    plan.routes.push(Route {
+                        target,
+                        ..refuse(MAIN_TABLE)
+                    });
+                }
             }
         }
         plan
@@ -122,13 +134,14 @@ impl Plan {
         let owns_rule = |rule: &Rule| {
             policy.is_some_and(|policy| {
                 (policy.priority..policy.priority + RULE_PRIORITY_COUNT).contains(&rule.priority)
+                    || rule.priority == policy.priority + OUTER_RULE_OFFSET
             })
         };
         let owns_route = |route: &Route| match route.target {
             Target::Link(index) if Some(index) == self.device_index => {
                 route.metric == DEVICE_METRIC
             }
-            Target::Unreachable if route.metric == refusal_metric => true,
+            Target::Unreachable | Target::Throw if route.metric == refusal_metric => true,
             _ => {
                 route.has_kernel_protocol
                     && policy.is_some_and(|policy| list_tables(policy).contains(&route.table))
@@ -206,6 +219,20 @@ impl Plan {
         self.copy_routes(routes, compute_table(policy, INBOUND_TABLE_OFFSET));
     }
 
+    /// Copies the routes that the main table's `throw` routes hide from outer packets.
+    fn add_outer_routes(&mut self, options: &HostOptions, policy: &RoutingPolicy, state: &State) {
+        let is_hidden = |route: &&Route| {
+            let index = route.target.get_link_index();
+            route.table == MAIN_TABLE
+                && index != self.device_index
+                && (state.links.iter()).any(|link| Some(link.index) == index && link.has_carrier)
+                && list_thrown_networks(options, policy)
+                    .any(|network| route.destination.contains(network))
+        };
+        let routes = Vec::from_iter(state.routes.iter().filter(is_hidden));
+        self.copy_routes(routes, compute_table(policy, OUTER_TABLE_OFFSET));
+    }
+
     /// The copies for one destination keep the order of their metrics, and are better than the device's route.
     fn copy_routes(&mut self, mut routes: Vec<&Route>, table: u32) {
         routes.sort_by_key(|route| (route.metric, route.target.get_link_index()));
@@ -242,7 +269,13 @@ impl Plan {
         };
         let last_offset = RULE_PRIORITY_COUNT - 1;
         add_rule(last_offset, Action::Nop, Selector::default());
+        let needs_outer_table =
+            list_thrown_networks(options, policy).any(|network| Family::from(network) == family);
         for selector in list_exemptions(options, policy, state, family) {
+            if needs_outer_table {
+                let action = Action::Lookup(compute_table(policy, OUTER_TABLE_OFFSET));
+                add_rule(OUTER_RULE_OFFSET, action, selector.clone());
+            }
             add_rule(0, Action::Goto(policy.priority + last_offset), selector);
         }
         let inbound_table = compute_table(policy, INBOUND_TABLE_OFFSET);
@@ -270,13 +303,32 @@ impl Plan {
     }
 }
 
+fn may_hold_gateway(policy: &RoutingPolicy, network: &IpNet) -> bool {
+    (policy.gateways.iter()).any(|(ip, _)| ip.is_none_or(|ip| network.contains(&ip)))
+}
+
+/// The networks with a `throw` route in the main table. Only exempt packets have a later rule, so others get no route.
+fn list_thrown_networks<'a>(
+    options: &'a HostOptions,
+    policy: &'a RoutingPolicy,
+) -> impl Iterator<Item = &'a IpNet> {
+    (options.remote_networks.iter())
+        .filter(|network| network.prefix_len() > 0 && may_hold_gateway(policy, network))
+}
+
 /// The ID of a further table, which is never one of the kernel's.
 fn compute_table(policy: &RoutingPolicy, offset: u32) -> u32 {
     (policy.table.checked_add(offset)).unwrap_or_else(|| policy.table - offset)
 }
 
-fn list_tables(policy: &RoutingPolicy) -> [u32; 3] {
-    [0, INBOUND_TABLE_OFFSET, HOST_TABLE_OFFSET].map(|offset| compute_table(policy, offset))
+fn list_tables(policy: &RoutingPolicy) -> [u32; 4] {
+    [
+        0,
+        INBOUND_TABLE_OFFSET,
+        HOST_TABLE_OFFSET,
+        OUTER_TABLE_OFFSET,
+    ]
+    .map(|offset| compute_table(policy, offset))
 }
 
 fn is_link_scope(destination: &IpNet) -> bool {

@@ -274,16 +274,72 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    #[should_panic(expected = "unencrypted on an uplink")]
-    fn known_issue_missing_rules_leak_nothing_if_a_gateway_has_a_host_name() {
+    fn missing_rules_leak_nothing_if_a_gateway_has_a_host_name() {
         assert_refusal_without_rules(None);
     }
 
     #[test]
     #[ignore = "needs root"]
-    #[should_panic(expected = "unencrypted on an uplink")]
-    fn known_issue_missing_rules_leak_nothing_if_a_gateway_lies_in_the_routes() {
+    fn missing_rules_leak_nothing_if_a_gateway_lies_in_the_routes() {
         assert_refusal_without_rules(Some("10.20.0.3"));
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "unencrypted on an uplink")]
+    fn known_issue_missing_rules_leak_nothing_if_the_default_route_is_tunnelled() {
+        let router = create_router();
+        let options = create_options(&["0.0.0.0/0"], None);
+        router.enter(|| block_networks(&options)).unwrap();
+        let query = format!("10.20.0.5 {FROM_LAN}");
+        expect_route(&router, &query, REFUSED);
+        router.run_script("ip rule del priority 7473");
+        assert_no_uplink_route(&router, &query);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn outer_packets_reach_a_gateway_in_a_network_that_the_main_table_refuses() {
+        let router = create_router();
+        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"], None);
+        let host = start_host(&router, &options);
+        for (query, expected) in [
+            ("10.20.0.3 oif wwan0", "via 100.64.0.1"),
+            (
+                "10.20.0.3 from 100.64.0.2 ipproto udp dport 4433",
+                "via 100.64.0.1",
+            ),
+            (
+                "10.20.0.3 from 100.64.1.2 ipproto udp dport 4433",
+                "via 100.64.1.1",
+            ),
+            ("fd00:20::3 oif wwan0", "via 2001:db8::1"),
+            (
+                "fd00:20::3 from 2001:db8::2 ipproto udp dport 4433",
+                "via 2001:db8::1",
+            ),
+        ] {
+            expect_route(&router, query, expected);
+        }
+        router.run_script(
+            "ip route replace default metric 1 nexthop via 100.64.1.1 nexthop via 100.64.0.9",
+        );
+        expect_route(&router, "10.20.0.3 oif wwan0", "via 100.64.0.9");
+        drop(host);
+        router.enter(|| block_networks(&options)).unwrap();
+        router.run_script("ip rule del priority 7473; ip -6 rule del priority 7473");
+        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "unreachable");
+        expect_route(
+            &router,
+            "fd00:20::5 from fd00:64::2 iif lan0",
+            "unreachable",
+        );
+        router.enter(|| unblock_networks(&options)).unwrap();
+        let tables = dump_tables(&router);
+        assert!(
+            !tables.contains("7470") && !tables.contains("throw"),
+            "{tables}"
+        );
     }
 
     #[test]

@@ -50,11 +50,24 @@ fn traffic_is_refused_whenever_the_tunnel_is_down() {
 #[test]
 #[ignore = "needs root"]
 fn a_default_route_through_the_tunnel_works_under_strict_rp_filter() {
+    check_routes_under_strict_rp_filter(toml! { routes = ["0.0.0.0/0", "::/0"] });
+}
+
+/// The main table hides the default route for these prefixes.
+#[test]
+#[ignore = "needs root"]
+fn a_gateway_in_a_tunnelled_prefix_works_under_strict_rp_filter() {
+    check_routes_under_strict_rp_filter(
+        toml! { routes = ["0.0.0.0/1", "192.0.2.0/24", "fd00::/8"] },
+    );
+}
+
+fn check_routes_under_strict_rp_filter(tunnel: Table) {
     for links in [
         toml! { links = [{ name = "a", interface = "wwan0" }, { name = "b", interface = "wwan1" }] },
         toml! { links = [{ name = "a", address = "100.64.0.2" }, { name = "b", address = "100.64.1.2" }] },
     ] {
-        let mut network = Network::new(1, 1, 1, toml! { routes = ["0.0.0.0/0", "::/0"] });
+        let mut network = Network::new(1, 1, 1, tunnel.clone());
         network.start_backend();
         let options = "-d -C /dev/null --no-resolv --no-hosts --host-record=gateway.test,192.0.2.1";
         let _dns = network
