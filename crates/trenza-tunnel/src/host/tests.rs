@@ -262,9 +262,9 @@ mod namespaces {
     }
 
     /// No process restores the rule, so the test sees the state between a flush and its repair.
-    fn assert_refusal_without_rules(gateway: Option<&str>) {
+    fn assert_refusal_without_rules(network: &str, gateway: Option<&str>) {
         let router = create_router();
-        let options = create_options(&["10.20.0.0/24"], gateway);
+        let options = create_options(&[network], gateway);
         router.enter(|| block_networks(&options)).unwrap();
         let query = format!("10.20.0.5 {FROM_LAN}");
         expect_route(&router, &query, REFUSED);
@@ -275,26 +275,20 @@ mod namespaces {
     #[test]
     #[ignore = "needs root"]
     fn missing_rules_leak_nothing_if_a_gateway_has_a_host_name() {
-        assert_refusal_without_rules(None);
+        assert_refusal_without_rules("10.20.0.0/24", None);
     }
 
     #[test]
     #[ignore = "needs root"]
     fn missing_rules_leak_nothing_if_a_gateway_lies_in_the_routes() {
-        assert_refusal_without_rules(Some("10.20.0.3"));
+        assert_refusal_without_rules("10.20.0.0/24", Some("10.20.0.3"));
     }
 
     #[test]
     #[ignore = "needs root"]
     #[should_panic(expected = "unencrypted on an uplink")]
     fn known_issue_missing_rules_leak_nothing_if_the_default_route_is_tunnelled() {
-        let router = create_router();
-        let options = create_options(&["0.0.0.0/0"], None);
-        router.enter(|| block_networks(&options)).unwrap();
-        let query = format!("10.20.0.5 {FROM_LAN}");
-        expect_route(&router, &query, REFUSED);
-        router.run_script("ip rule del priority 7473");
-        assert_no_uplink_route(&router, &query);
+        assert_refusal_without_rules("0.0.0.0/0", None);
     }
 
     #[test]
