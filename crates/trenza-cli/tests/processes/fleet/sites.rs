@@ -30,7 +30,9 @@ fn wait_for_separate_sites(agent: &Node) -> [String; 2] {
         let status = get_status(agent);
         sites = match &status["gateways"].as_array().unwrap()[..] {
             [primary, standby] if primary["standby"] == false && standby["standby"] == true => {
-                Some([primary, standby].map(|each| each["site"].as_str().unwrap().to_owned()))
+                // A site is unknown until its gateway's handshake has ended.
+                let names = primary["site"].as_str().zip(standby["site"].as_str());
+                names.map(|(primary, standby)| [primary, standby].map(str::to_owned))
             }
             _ => None,
         };
