@@ -24,7 +24,18 @@ Rebalancing used to move the standby to the better gateway and then promote it. 
 
 ## Results
 
-`site_loss.toml` in virtual time, seeds 1 to 10, with the route table: see the last section. Before the route table, the scenario's own seed already had a worst age of 187 ms.
+In virtual time, on development builds:
+
+| `site_loss.toml` | Worst age at the crash | `gateway_outage_ms` |
+| --- | --- | --- |
+| Sites, before the route table; one seed | 187 ms | 6.4 s |
+| With the route table; nine seeds | 185 to 269 ms | 3.6 to 6.7 s |
+| With a second dial after a rebinding, and later changes of the route table; ten seeds | 185 to 205 ms | 3.7 to 5.0 s |
+
+Between the last two rows, one change raised the worst age to 559 to 678 ms on every seed: a dead primary's last working link is the satellite, and its status ended the feed's copies.
+No test ran this scenario then. The last row was measured with a one-line correction of that.
+
+`national.toml --scale 0.05` passes every check, with a p99.9 age of 38 ms and a longest gap of 249 ms.
 
 ## Wrong guesses
 
@@ -34,7 +45,7 @@ Rebalancing used to move the standby to the better gateway and then promote it. 
 - **The slow reconnections were the verdict's.** Three of nine seeds had a `gateway_outage_ms` of 5.8 to 6.7 s against 5 s. In both traces that were read, the verdict came after 2.4 to 2.6 s,
   and a NAT then rebound the only working link during a handshake. The server ignores the rest of such a handshake, and the dial never tried one route twice, so it waited
   3 s. A dial now tries the route again once the link's reported address has changed.
-- **A better-ranked standby is never worse.** During a partition between the sites, the standby is some streams' only route. The route table now suspends its replacement.
+- **A better-ranked standby is never worse.** During a partition between the sites, the standby is some streams' only route. The route table now suspends its replacement and its promotion.
 
 ## Load balancers that hash source addresses
 
