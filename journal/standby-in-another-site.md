@@ -35,7 +35,8 @@ In virtual time, on development builds:
 Between the last two rows, one change raised the worst age to 559 to 678 ms on every seed: a dead primary's last working link is the satellite, and its status ended the feed's copies.
 No test ran this scenario then. The last row was measured with a one-line correction of that.
 
-`national.toml --scale 0.05` passes every check, with a p99.9 age of 38 ms and a longest gap of 249 ms.
+`national.toml` at full size passed every check on its own seed, just after the second dial was added: ages of 23, 38 and 144 ms at p99, p99.9 and p99.99, a longest gap of 222 ms,
+and an outage of 4.6 s. The simulation took 100 minutes of CPU time and 8 GB. Its nodes have no CPU limit, so it says nothing about the surviving site's load.
 
 ## Wrong guesses
 
