@@ -8,6 +8,7 @@ use trenza_lab::report::Report;
 use trenza_lab::scenario::Scenario;
 use trenza_lab::simulation::simulate;
 
+const CRASH_WINDOW_S: [f64; 2] = [15.0, 100.0];
 const UPGRADE_WINDOW_S: [f64; 2] = [34.0, 99.0];
 
 /// The highest p99.9 age during the upgrades of four seeds. It was over 850 ms with unspaced handshakes.
@@ -38,6 +39,16 @@ fn feeds_resume_within_the_bound_when_half_of_the_gateways_fail_without_sites() 
         scenario.node_sites = Default::default()
     });
     assert!(report.is_success(), "{report}");
+}
+
+#[test]
+fn feeds_stay_under_250_ms_when_a_site_crashes() {
+    for seed in 1..=3 {
+        let report = simulate_file("site_loss.toml", 0.2, |scenario| scenario.seed = seed);
+        let mut outcomes = report.checks.iter();
+        let outcome = outcomes.find(|outcome| outcome.check.window_s == Some(CRASH_WINDOW_S));
+        assert!(report.is_success() && outcome.unwrap().passed, "{report}");
+    }
 }
 
 #[test]

@@ -55,6 +55,11 @@ impl Hedger {
         self.mode
     }
 
+    /// Whether a standby has replaced the primary, which has not been verified since.
+    pub fn is_hedging(&self) -> bool {
+        self.start_time.is_some()
+    }
+
     pub fn has_replacement(&self) -> bool {
         self.replacement.is_some()
     }

@@ -167,7 +167,11 @@ impl<P> Stream<P> {
     /// another link, and each change of the role costs a frame whose acknowledgment would change it back.
     fn update_metered(&mut self) {
         let rank = |attachment: &&Attachment<P>| {
-            let is_current = attachment.epoch > 0 && !attachment.detector.is_overdue();
+            // The last link to a dead gateway that counts as working is the backup, so a primary that a
+            // hedge has replaced says nothing about the link in use.
+            let is_current = attachment.epoch > 0
+                && !attachment.detector.is_overdue()
+                && !self.hedger.is_hedging();
             attachment.detector.hop_time() + MAX_STATUS_AGE * u32::from(is_current)
         };
         let latest = self.attachments.iter().max_by_key(rank);
