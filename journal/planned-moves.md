@@ -23,9 +23,12 @@ The p99.9 in ms during the upgrades, on three seeds unless six are given. Each r
 The role frame says whether the client is on a backup link. It followed the attachment that was acknowledged last. While only the primary's gateway used the satellite,
 each acknowledgment changed the role and caused the next frame, which took a tenth of the modem for seconds.
 
+The first fix of that followed any primary that was not overdue. A dead primary's status then named the satellite, which ended its hedge, and the worst age in `site_loss.toml` rose
+from under 250 ms to 680 ms. Only the variant without sites had been run. A primary that a hedge has replaced no longer counts, and ten seeds have 185 to 204 ms.
+
 Spreading the move out is worse, probably because two congestion controllers then share the modem for longer.
 
 ## Left
 
-The result is 356 to 549 ms on six seeds, against a goal of 400. One run of the programs on a busy host had 829 ms, which was not traced. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
+The result is 337 to 443 ms on six seeds, against a goal of 400. One run of the programs on a busy host had 829 ms, which was not traced. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
 have arrived, which is a change on the wire.
