@@ -35,6 +35,7 @@ that of its dead link from 530 to 1,075 ms, so it is mostly noise. Steady flows 
 
 `site_loss.toml` without sites had gaps of up to 2.0 s. The search dialled six gateways over the fastest modem, which had no coverage, and one at a time over the other.
 Echo requests to eight gateways on each overdue interface, and dials to the first two that reply, give 0.90 to 0.95 s on three seeds.
+On one of them, one downlink message of an otherwise idle stream passed its bound by 11 ms.
 
 ## Left
 

@@ -17,7 +17,7 @@ const MOVE_DELAY: Duration = Duration::from_millis(300);
 /// A stream pauses for its move on a link with this much queue. On any other, it repeats the bytes of one
 /// round trip instead, which adds no age.
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(10);
-/// A planned move waits this long for the old attachment to confirm its bytes.
+/// A paused stream waits this long for the old attachment to confirm its bytes.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A planned move from a working primary to a better attachment that is already established.
@@ -27,6 +27,8 @@ struct Handover {
     request_time: Instant,
     /// Whether new bytes wait from `request_time` on, so that none is sent twice.
     pauses_data: bool,
+    /// When the stream moves without that answer, which may wait behind a backlog.
+    deadline: Instant,
 }
 
 /// What the accepting process can know of a stream.
@@ -124,7 +126,7 @@ impl Router {
         self.handover
             .map_or(Instant::NEVER, |handover| match handover.request_time {
                 time if time > now => time,
-                time => time + HANDOVER_TIMEOUT,
+                _ => handover.deadline,
             })
     }
 
@@ -257,9 +259,11 @@ impl Router {
             let hop = pipes.get_hop_status(&old.pipe);
             let rtt = hop.map_or(Duration::ZERO, |hop| hop.rtt);
             let has_queue = hop.is_some_and(|hop| hop.rtt > hop.min_rtt + BUSY_QUEUE_DELAY);
+            let request_time = now + MOVE_DELAY.saturating_sub(rtt) * u32::from(self.uses_standby);
             Handover {
-                request_time: now + MOVE_DELAY.saturating_sub(rtt) * u32::from(self.uses_standby),
+                request_time,
                 pauses_data: has_queue,
+                deadline: request_time + if has_queue { HANDOVER_TIMEOUT } else { 2 * rtt },
             }
         });
         if now < handover.request_time {
@@ -271,9 +275,7 @@ impl Router {
         }
         let is_answered = old.last_request >= handover.request_time && !old.detector.has_request();
         old.needs_probe |= old.last_request < handover.request_time;
-        is_answered
-            || old.sent_position() <= confirmed_position
-            || now >= handover.request_time + HANDOVER_TIMEOUT
+        is_answered || old.sent_position() <= confirmed_position || now >= handover.deadline
     }
 
     /// The index of an attachment that the primary has replaced in both directions.
