@@ -44,9 +44,10 @@ Two temporary builds separate that from the transport: c840116 with that commit'
 | Fail with either checker, and only on fc03940 | 5 |
 
 - With the stricter checker, 28 schedules fail only on c840116 and 16 only on fc03940. That difference is too small to exclude chance, and so is 6 against 11.
-- The last five are 947000494, 947001183, 947001351 and 947008020, at up to 1.18 times the bound, and 947008100, at 2.59 times. All but 947001351 have no node fault. Of the 11, the worst is 947004403, at 2.5 times. None was traced.
+- The last five are 947000494, 947001183, 947001351 and 947008020, at up to 1.18 times the bound, and 947008100, at 2.59 times. All but 947001351 need no node fault. Of the 11, the worst is 947004403, at 2.5 times. None was traced.
 - Every failure is reported as a stall. The median failure takes 1.39 times the bound on fc03940 and 1.44 times on c840116, and the worst 4.83 times on both.
 - Each temporary build has the packet hash of its original on every seed but 947005047. On c840116, that seed gives another hash in each run, so its simulation is not fully reproducible.
+- The later f974310 fails 91 of the same seeds, 90 of them in common with fc03940. Nothing else here was repeated on it.
 
 | A schedule's p99.9 feed age above an ideal sender's, ms | c840116 | fc03940 |
 | --- | --- | --- |
