@@ -32,10 +32,25 @@ The connector needs no rule, since gateways are not in `vehicle_networks`. Its r
   That table repeats the tunnel's routes, because a table with only a carrier's large network would hide the more specific LAN.
 - Another program's earlier rule is named in the status. The default priority moved from 7470 to 747, before mwan3's 1001.
 - The rules and the refusing routes have the protocol `kernel`, which systemd-networkd does not remove (systemd pull request 19287). Other removals are repaired from netlink notifications.
-  Between a flush and its repair, a second `unreachable` route in the main table refuses. If a gateway might need that prefix, it is a `throw` route instead:
-  only outer packets have a rule after the main table's, which leads to copies of the hidden routes. A tunnelled default route has no such protection.
-  Two `/1` routes would give it, but were not built, since they would also hide the default route from other programs' earlier rules.
+  Between a flush and its repair, `throw` routes in the main table refuse. Only outer packets have a rule after the main table's, which leads to copies of the hidden routes.
 - A multi-queue TUN device accepts a second process's queues without an error, and gives it half of the flows. An abstract socket with the device's name is therefore the lock.
+
+## A main table that refuses without any rule
+
+The first version gave each tunnelled prefix one route of the worst metric in the main table. After `ip rule flush`, any equal or longer prefix took its packets: the default route with `0.0.0.0/0`, or a DHCP server's classless route.
+
+| Option | Result |
+| --- | --- |
+| The same prefix with the best metric | Not built, except for host routes. `ip route add default` would fail with EEXIST, and `ip route replace` would remove ours |
+| Routes to the device in the main or the `local` table, which sockets bound to a link skip | Not built. Links may be bound to an address instead, and `rp_filter=1` checks replies without the interface |
+| Rules of priority 0, which `ip rule flush` skips | Not built. Programs that flush through netlink remove them too, and an administrator could no longer put a rule first |
+| An nftables chain that drops | Not built. It needs another kernel module, repeats every exemption, and a firewall's reload flushes it at the same moment |
+| A `throw` route for both halves of each rival prefix | Chosen. It wins at any metric, and replaced the choice between `unreachable` and `throw` by the gateways' addresses |
+
+A feared cost did not occur: other programs can still add routes through a hidden network. IPv4 skips routes of global scope when it resolves a next hop, and IPv6 skips those of another interface if the request names one.
+The rules and the main table now each suffice alone. A route that appears while the rules are missing is hidden by the same pass that restores them.
+
+The host's open connections had a second leak: they followed an uplink's new attached network. A rule for each inner source address now keeps them in the tunnel.
 
 ## A stall that was the test's own
 

@@ -44,7 +44,7 @@ pub struct State {
     pub links: Vec<Link>,
     /// The usable addresses of global scope.
     pub addresses: Vec<Address>,
-    /// One route for each next hop, unless that is of another family.
+    /// One route for each next hop.
     pub routes: Vec<Route>,
     /// The family and the interface index of each default route in `routes`.
     pub default_routes: BTreeSet<(Family, Option<u32>)>,

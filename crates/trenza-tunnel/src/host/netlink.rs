@@ -6,6 +6,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use futures_util::stream::BoxStream;
 use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use ipnet::IpNet;
+use rtnetlink::packet_core::{NLM_F_ACK, NLM_F_CREATE, NLM_F_REQUEST};
 use rtnetlink::packet_route::address::{
     AddressAttribute, AddressFlags, AddressHeaderFlags, AddressMessage, AddressScope,
 };
@@ -15,7 +16,7 @@ use rtnetlink::packet_route::link::{
 };
 use rtnetlink::packet_route::route::{
     RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHop, RouteNextHopAttribute,
-    RouteProtocol, RouteScope, RouteType,
+    RouteProtocol, RouteScope, RouteType, RouteVia,
 };
 use rtnetlink::packet_route::rule::{
     RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange, RuleUidRange,
@@ -117,6 +118,12 @@ impl Netlink {
                     .add(encode_address(address))
                     .execute()
                     .await
+            }
+            // Without NLM_F_APPEND, an IPv4 route precedes those with its prefix and metric.
+            Operation::AddRoute(route) if route.target == Target::Throw => {
+                let request = self.0.route().add(encode_route(route));
+                let flags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE;
+                request.set_flags(flags).execute().await
             }
             Operation::AddRoute(route) => {
                 self.0.route().append(encode_route(route)).execute().await
@@ -296,6 +303,7 @@ fn parse_route(message: RouteMessage) -> Option<Vec<Route>> {
             RouteAttribute::PrefSource(address) => source = parse_ip(address),
             RouteAttribute::Gateway(address) => next_hop = Some(parse_ip(address)?),
             RouteAttribute::MultiPath(items) => hops = items,
+            RouteAttribute::Via(RouteVia::Inet6(ip)) => next_hop = Some(ip.into()),
             RouteAttribute::Via(_) => return None,
             _ => {}
         }
@@ -308,6 +316,7 @@ fn parse_route(message: RouteMessage) -> Option<Vec<Route>> {
         for attribute in hop.attributes {
             match attribute {
                 RouteNextHopAttribute::Gateway(address) => next_hop = Some(parse_ip(address)?),
+                RouteNextHopAttribute::Via(RouteVia::Inet6(ip)) => next_hop = Some(ip.into()),
                 RouteNextHopAttribute::Via(_) => return None,
                 _ => {}
             }
@@ -350,10 +359,11 @@ fn encode_route(route: &Route) -> RouteMessage {
             RouteType::Unicast
         }
         Target::NextHop(index, ip) => {
-            message.attributes.extend([
-                RouteAttribute::Oif(index),
-                RouteAttribute::Gateway(ip.into()),
-            ]);
+            let next_hop = match (ip, route.destination) {
+                (IpAddr::V6(ip), IpNet::V4(_)) => RouteAttribute::Via(RouteVia::Inet6(ip)),
+                _ => RouteAttribute::Gateway(ip.into()),
+            };
+            (message.attributes).extend([RouteAttribute::Oif(index), next_hop]);
             // The next hop would otherwise be resolved through the rules, which may lead into the tunnel.
             header.flags.insert(RouteFlags::OnLink);
             RouteType::Unicast

@@ -6,12 +6,16 @@
 //! | --- | --- | --- |
 //! | 0 | Outer packets, name lookups on an uplink, and those of a socket bound to an uplink | Skip to offset 4 |
 //! | 1, 2 | From the device | The inbound table, or else unreachable |
-//! | 2 | The host's own | The host's table: the tunnel's table and the uplinks' attached networks |
+//! | 1 | The host's own, from an address that the tunnel carries | The tunnel's table |
+//! | 2 | The host's other ones | The host's table: the tunnel's table and the uplinks' attached networks |
 //! | 3 | All | The tunnel's table |
 //! | 32,768 | Those of offset 0, after a `throw` route in the main table | The outer table |
 //!
 //! Invariant: only the host's and the outer table have routes to uplinks. The routes to other interfaces are copies,
 //! which the kernel removes with their interface, so no change of the main table forwards tunnelled packets to an uplink.
+//!
+//! Invariant: the main table needs no rule to refuse. Its best match for a tunnelled address is a LAN's route or a `throw`
+//! route, and only the packets of offset 0 have a later rule.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -68,7 +72,7 @@ impl Plan {
         if let Some(policy) = &options.policy {
             plan.add_local_routes(options, policy, state);
             plan.add_inbound_routes(options, policy, state);
-            plan.add_outer_routes(options, policy, state);
+            plan.add_main_routes(options, policy, state);
             for family in BTreeSet::from_iter(options.remote_networks.iter().map(Family::from)) {
                 plan.add_rules(options, policy, state, family);
             }
@@ -91,20 +95,6 @@ impl Plan {
                 )
             };
             plan.routes.extend(tables.iter().copied().map(refuse));
-            // The main table also refuses while the rules are missing.
-            if let Some(policy) = &options.policy {
-                let target = match may_hold_gateway(policy, network) {
-                    true => Target::Throw,
-                    false => Target::Unreachable,
-                };
-                // An uplink's default route would take precedence anyway.
-                if network.prefix_len() > 0 {
-                    plan.routes.push(Route {
-                        target,
-                        ..refuse(MAIN_TABLE)
-                    });
-                }
-            }
         }
         plan
     }
@@ -142,6 +132,10 @@ impl Plan {
                 route.metric == DEVICE_METRIC
             }
             Target::Unreachable | Target::Throw if route.metric == refusal_metric => true,
+            Target::Throw if route.table == MAIN_TABLE => state.routes.contains(&Route {
+                metric: refusal_metric,
+                ..*route
+            }),
             _ => {
                 route.has_kernel_protocol
                     && policy.is_some_and(|policy| list_tables(policy).contains(&route.table))
@@ -167,12 +161,7 @@ impl Plan {
 
     /// Keeps the host's own networks out of the tunnel's table, and gives the device each lone local address.
     fn add_local_routes(&mut self, options: &HostOptions, policy: &RoutingPolicy, state: &State) {
-        let is_tunnelled = |network: &IpNet| {
-            options
-                .remote_networks
-                .iter()
-                .any(|remote| remote.contains(network))
-        };
+        let is_tunnelled = |network: &IpNet| is_covered(&options.remote_networks, network);
         let host_table = compute_table(policy, HOST_TABLE_OFFSET);
         let link_scope = LINK_SCOPE_NETWORKS.iter().flat_map(|text| text.parse());
         for network in link_scope
@@ -219,18 +208,50 @@ impl Plan {
         self.copy_routes(routes, compute_table(policy, INBOUND_TABLE_OFFSET));
     }
 
-    /// Copies the routes that the main table's `throw` routes hide from outer packets.
-    fn add_outer_routes(&mut self, options: &HostOptions, policy: &RoutingPolicy, state: &State) {
-        let is_hidden = |route: &&Route| {
+    /// Hides every route of the main table that could take a tunnelled packet, and copies it to the outer table.
+    fn add_main_routes(&mut self, options: &HostOptions, policy: &RoutingPolicy, state: &State) {
+        let mut routes = Vec::from_iter(state.routes.iter().filter(|route| {
             let index = route.target.get_link_index();
-            route.table == MAIN_TABLE
-                && index != self.device_index
-                && (state.links.iter()).any(|link| Some(link.index) == index && link.has_carrier)
-                && list_thrown_networks(options, policy)
-                    .any(|network| route.destination.contains(network))
+            route.table == MAIN_TABLE && index.is_some() && index != self.device_index
+        }));
+        let attached = Vec::from_iter(list_attached_routes(options, state));
+        let is_rival = |route: &&&Route| {
+            let is_lan =
+                attached.contains(route) || is_covered(&options.local_networks, &route.destination);
+            is_covered(&options.remote_networks, &route.destination)
+                && !is_link_scope(&route.destination)
+                && (!is_lan || is_uplink_route(options, policy, state, route))
         };
-        let routes = Vec::from_iter(state.routes.iter().filter(is_hidden));
+        let mut rivals =
+            BTreeSet::from_iter((routes.iter().filter(is_rival)).map(|route| route.destination));
+        // A default route is hidden before it exists, as at boot.
+        let (defaults, mut networks): (BTreeSet<_>, BTreeSet<_>) = (options.remote_networks.iter())
+            .partition(|network: &&IpNet| network.prefix_len() == 0);
+        rivals.extend(defaults);
+        // Longer prefixes win at any metric, and never collide with the route of a DHCP client.
+        let mut hosts = Vec::new();
+        for rival in rivals {
+            match rival.subnets(rival.prefix_len() + 1) {
+                Ok(halves) => networks.extend(halves),
+                Err(_) => hosts.push(rival),
+            }
+        }
+        // A host route needs the best metric. The route with the usual one tells whose it is.
+        networks.extend(&hosts);
+        routes.retain(|route| {
+            let index = route.target.get_link_index();
+            (state.links.iter()).any(|link| Some(link.index) == index && link.has_carrier)
+                && (networks.iter()).any(|network| route.destination.contains(network))
+        });
         self.copy_routes(routes, compute_table(policy, OUTER_TABLE_OFFSET));
+        let refusal_metric = compute_refusal_metric(options);
+        let usual = networks.iter().map(|network| (*network, refusal_metric));
+        // IPv6 reads the metric 0 as 1,024.
+        let best = (hosts.iter()).map(|host| (*host, u32::from(host.addr().is_ipv6())));
+        self.routes.extend(
+            (usual.chain(best))
+                .map(|(network, metric)| create_route(MAIN_TABLE, network, Target::Throw, metric)),
+        );
     }
 
     /// The copies for one destination keep the order of their metrics, and are better than the device's route.
@@ -269,13 +290,9 @@ impl Plan {
         };
         let last_offset = RULE_PRIORITY_COUNT - 1;
         add_rule(last_offset, Action::Nop, Selector::default());
-        let needs_outer_table =
-            list_thrown_networks(options, policy).any(|network| Family::from(network) == family);
         for selector in list_exemptions(options, policy, state, family) {
-            if needs_outer_table {
-                let action = Action::Lookup(compute_table(policy, OUTER_TABLE_OFFSET));
-                add_rule(OUTER_RULE_OFFSET, action, selector.clone());
-            }
+            let action = Action::Lookup(compute_table(policy, OUTER_TABLE_OFFSET));
+            add_rule(OUTER_RULE_OFFSET, action, selector.clone());
             add_rule(0, Action::Goto(policy.priority + last_offset), selector);
         }
         let inbound_table = compute_table(policy, INBOUND_TABLE_OFFSET);
@@ -294,6 +311,14 @@ impl Plan {
             input_interface: Some("lo".into()),
             ..Selector::default()
         };
+        // A connection that began in the tunnel stays in it when an uplink joins a network with its peer's address.
+        for ip in list_inner_addresses(options, policy, state, family) {
+            let selector = Selector {
+                source: Some(ip),
+                ..own_packets.clone()
+            };
+            add_rule(1, Action::Lookup(policy.table), selector);
+        }
         add_rule(
             2,
             Action::Lookup(compute_table(policy, HOST_TABLE_OFFSET)),
@@ -303,17 +328,8 @@ impl Plan {
     }
 }
 
-fn may_hold_gateway(policy: &RoutingPolicy, network: &IpNet) -> bool {
-    (policy.gateways.iter()).any(|(ip, _)| ip.is_none_or(|ip| network.contains(&ip)))
-}
-
-/// The networks with a `throw` route in the main table. Only exempt packets have a later rule, so others get no route.
-fn list_thrown_networks<'a>(
-    options: &'a HostOptions,
-    policy: &'a RoutingPolicy,
-) -> impl Iterator<Item = &'a IpNet> {
-    (options.remote_networks.iter())
-        .filter(|network| network.prefix_len() > 0 && may_hold_gateway(policy, network))
+fn is_covered(networks: &[IpNet], network: &IpNet) -> bool {
+    networks.iter().any(|outer| outer.contains(network))
 }
 
 /// The ID of a further table, which is never one of the kernel's.
@@ -459,6 +475,32 @@ fn select_source(options: &HostOptions, state: &State, family: Family) -> Option
         let uplink_addresses = list_uplink_addresses(options.policy.as_ref()?, state);
         ips.find(|ip| !uplink_addresses.contains(ip))
     })
+}
+
+/// The host's addresses from which its own packets enter the tunnel.
+fn list_inner_addresses(
+    options: &HostOptions,
+    policy: &RoutingPolicy,
+    state: &State,
+    family: Family,
+) -> Vec<IpAddr> {
+    let source = select_source(options, state, family);
+    let is_inner = |address: &&Address| {
+        let (network, target) = (IpNet::from(address.ip), Target::Link(address.link_index));
+        let route = create_route(MAIN_TABLE, network, target, 0);
+        Family::from(address.ip) == family
+            && (source == Some(address.ip) || is_covered(&options.local_networks, &network))
+            && (state.find_link(&options.interface).map(|link| link.index)
+                == Some(address.link_index)
+                || !is_uplink_route(options, policy, state, &route))
+    };
+    Vec::from_iter(
+        state
+            .addresses
+            .iter()
+            .filter(is_inner)
+            .map(|address| address.ip),
+    )
 }
 
 /// The main table's routes to the networks of the host's own addresses. Routes that a DHCP server adds to other

@@ -248,7 +248,7 @@ mod namespaces {
         let options = create_options(&["10.20.0.0/24"], Some("192.0.2.1"));
         router.enter(|| block_networks(&options)).unwrap();
         router.run_script("ip rule del priority 7473");
-        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), REFUSED);
+        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "unreachable");
     }
 
     /// Unlike [`expect_route`], it does not wait.
@@ -286,9 +286,99 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    #[should_panic(expected = "unencrypted on an uplink")]
-    fn known_issue_missing_rules_leak_nothing_if_the_default_route_is_tunnelled() {
+    fn missing_rules_leak_nothing_if_the_default_route_is_tunnelled() {
         assert_refusal_without_rules("0.0.0.0/0", None);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn no_route_of_an_uplink_takes_packets_after_a_flush_of_the_rules_or_the_tables() {
+        const FLUSH_RULES: &str = "for family in -4 -6; do
+            ip $family rule flush; ip $family rule add priority 32766 table main; done";
+        const FLUSH_TABLES: &str = "for family in -4 -6; do
+            ip $family route flush table 7470; ip $family route flush table 2007470; done";
+        for (routes, script) in [
+            (["0.0.0.0/0", "::/0"], FLUSH_RULES),
+            (["0.0.0.0/0", "::/0"], FLUSH_TABLES),
+            (["10.20.0.0/24", "fd00:20::/64"], FLUSH_RULES),
+            (["10.20.0.0/24", "fd00:20::/64"], FLUSH_TABLES),
+        ] {
+            let router = create_router();
+            // A DHCP server or a router advertisement can add any of these.
+            router.run_script(
+                "for prefix in 0.0.0.0/1 10.20.0.0/24 10.20.0.0/25 10.20.0.4/31 10.20.0.6/32; do
+                    ip route add $prefix via 100.64.0.1; done
+                for prefix in 8000::/1 fd00:20::/64 fd00:20::4/127 fd00:20::6/128; do
+                    ip route add $prefix via 2001:db8::1; done
+                ip address add 10.20.0.130/25 dev wwan0; ip address add fd00:20::1:2/112 dev wwan0 nodad",
+            );
+            let (initial, options) = (
+                dump_tables(&router),
+                create_options(&routes, Some("192.0.2.1")),
+            );
+            router.enter(|| block_networks(&options)).unwrap();
+            expect_route(&router, "10.20.0.6 oif wwan0", "via 100.64.0.1");
+            expect_route(&router, "fd00:20::6 oif wwan0", "via 2001:db8::1");
+            router.run_script(script);
+            for (source, destinations) in [
+                (
+                    "10.64.0.18",
+                    ["10.20.0.5", "10.20.0.6", "10.20.0.7", "10.20.0.131"],
+                ),
+                (
+                    "fd00:64::2",
+                    ["fd00:20::5", "fd00:20::6", "fd00:20::7", "fd00:20::1:3"],
+                ),
+            ] {
+                for destination in destinations {
+                    expect_route(&router, destination, "unreachable");
+                    let query = format!("{destination} from {source} iif lan0");
+                    expect_route(&router, &query, "unreachable");
+                }
+                expect_route(&router, source, "dev lan0");
+            }
+            router.enter(|| unblock_networks(&options)).unwrap();
+            let list_routes = |text: &str| {
+                text.lines()
+                    .filter(|line| !line.contains("lookup"))
+                    .collect::<String>()
+            };
+            assert_eq!(list_routes(&dump_tables(&router)), list_routes(&initial));
+        }
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn other_programs_can_replace_the_default_routes_that_the_main_table_hides() {
+        let router = create_router();
+        let _host = start_host(&router, &create_options(&["0.0.0.0/0", "::/0"], None));
+        router.run_script(
+            "ip route del default; ip route add default via 100.64.0.9
+            ip -6 route del default; ip route add default via 2001:db8::9 dev wwan0",
+        );
+        expect_route(&router, "192.0.2.1 oif wwan0", "via 100.64.0.9");
+        expect_route(&router, "2001:db8:1::1 oif wwan0", "via 2001:db8::9");
+        router.run_script("ip -4 route replace default via inet6 fe80::9 dev wwan0");
+        expect_route(&router, "192.0.2.1 oif wwan0", "via inet6 fe80::9");
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn the_hosts_connections_stay_in_the_tunnel_when_an_uplink_gets_the_backends_network() {
+        let router = create_router();
+        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"], None);
+        let _host = start_host(&router, &options);
+        router.run_script(
+            "ip address add 10.20.0.2/24 dev wwan0; ip address add fd00:20::2/64 dev wwan0 nodad",
+        );
+        for (destination, source) in [("10.20.0.5", "10.64.0.17"), ("fd00:20::5", "fd00:64::1")] {
+            expect_route(&router, destination, "dev wwan0");
+            expect_route(
+                &router,
+                &format!("{destination} from {source}"),
+                "dev trenza0",
+            );
+        }
     }
 
     #[test]

@@ -110,7 +110,21 @@ fn check_routes_under_strict_rp_filter(tunnel: Table) {
 #[test]
 #[ignore = "needs root"]
 fn a_connection_survives_a_flush_of_the_rules_and_routes() {
-    let network = Network::start_small(Table::new());
+    check_flushes(Table::new());
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_flush_leaks_nothing_if_the_default_route_is_tunnelled() {
+    check_flushes(toml! { routes = ["0.0.0.0/0", "::/0"] });
+}
+
+fn check_flushes(tunnel: Table) {
+    let network = Network::start_small(tunnel);
+    let _floods = [BACKEND, BACKEND_IPV6].map(|address| {
+        let script = format!("ping -q -i 0.002 -w 120 {address}");
+        network.device().spawn("flood", &script)
+    });
     let (vehicle, hub) = (&network.vehicles[0], &network.hubs[0]);
     let stream = RecordStream::connect(&vehicle.device, &network.backend, BACKEND, 2575);
     for (host, node, script) in [
@@ -118,6 +132,11 @@ fn a_connection_survives_a_flush_of_the_rules_and_routes() {
             &vehicle.router,
             &vehicle.agent,
             "ip rule flush; ip rule add priority 32766 table main",
+        ),
+        (
+            &vehicle.router,
+            &vehicle.agent,
+            "ip -6 rule flush; ip -6 rule add priority 32766 table main",
         ),
         (&vehicle.router, &vehicle.agent, "ip route flush table 7470"),
         (&vehicle.router, &vehicle.agent, "ip link set trenza0 down"),
