@@ -22,13 +22,26 @@ install_packages() {
         apt-get install -qq --yes --no-install-recommends "${packages[@]}" >/dev/null
 }
 
-# Installs requirements-dev.txt into .venv, unless it is unchanged since the last call.
+# Installs the file $1, or requirements-dev.txt, into .venv, unless it is unchanged since the last call.
 install_python_packages() {
-    cmp -s requirements-dev.txt .venv/requirements-dev.txt && return
+    local requirements=${1:-requirements-dev.txt}
+    cmp -s "$requirements" ".venv/$requirements" && return
     python3 -c 'import ensurepip' 2>/dev/null || install_packages :python3-venv
     python3 -m venv .venv
-    .venv/bin/pip install --quiet --disable-pip-version-check -r requirements-dev.txt
-    cp requirements-dev.txt .venv/
+    .venv/bin/pip install --quiet --disable-pip-version-check -r "$requirements"
+    cp "$requirements" .venv/
+}
+
+# Provides a toolchain with the source of the standard library and llvm-profdata, from conda-forge or rustup.
+install_rust_components() {
+    if command -v micromamba >/dev/null; then
+        local prefix=$PWD/target/rust-$rust_version
+        [[ -d $prefix ]] || micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "rust=$rust_version" "rust-src=$rust_version"
+        PATH=$prefix/bin:$PATH
+    else
+        rustup component add rust-src llvm-tools
+    fi
+    PATH=$(rustc --print target-libdir)/../bin:$PATH
 }
 
 # Whether cargo is at least the workspace's rust-version. Debian's own is older.
@@ -40,6 +53,8 @@ has_required_rust() {
 
 install_packages cc:build-essential
 rust_version=$(sed -n 's/^rust-version = "\(.*\)"$/\1/p' Cargo.toml)
+# shellcheck disable=SC2034
+version=$(sed -n 's/^version = "\(.*\)"$/\1/p' Cargo.toml)
 has_required_rust || PATH="${CARGO_HOME:-$HOME/.cargo}/bin:$PATH"
 if ! has_required_rust && command -v rustup >/dev/null; then
     # The user's default toolchain stays as it is.

@@ -8,6 +8,7 @@ ENTRIES = [
     create_regression("environments.check_first_start_on_read_only_disk"),
     create_regression("environments.check_first_start_on_full_disk"),
     create_regression("environments.check_absent_system_calls"),
+    create_regression("environments.check_failover_and_upload"),
 ]
 
 

@@ -1,9 +1,19 @@
 """A feed depends on no writable disk and no optional system call."""
 
+import os
+import subprocess
 from pathlib import Path
 
 from flows import assert_delivery, start_flows
-from testbed import Service, Testbed, require_condition, run_shell
+from relay import Link
+from testbed import (
+    SETUP_TIMEOUT_S,
+    TRENZA,
+    Service,
+    Testbed,
+    require_condition,
+    run_shell,
+)
 
 FEEDS = [Service(7000, "realtime"), Service(7001, "realtime", has_connector=True)]
 OPTIONAL_CALLS = (
@@ -88,3 +98,24 @@ def check_absent_system_calls(has_trigger):
             f"--inject={OPTIONAL_CALLS}:error=ENOSYS",
         ]
     assert_feeds_arrive(testbed, daemons)
+
+
+def check_failover_and_upload(has_trigger):
+    """A feed keeps the bound and an upload arrives whole, through a link's failure and a gateway's crash."""
+    feed, links = FEEDS[1], [Link(40), Link(60)]
+    testbed = Testbed([feed], gateway_count=2)
+    testbed.start_agent(links)
+    flows = start_flows(testbed.open_connection(feed))
+    content = os.urandom(8_000_000)
+    Path("study.dcm").write_bytes(content)
+    sender = subprocess.Popen([TRENZA, "send", "--config", "agent-0.toml", "study.dcm"])
+    assert_delivery(flows, links[0].compute_bound(), 2)
+
+    links[0].is_blocked = has_trigger
+    assert_delivery(flows, links[1].compute_bound(), 3)
+    if has_trigger:
+        testbed.find_gateway(feed).stop_process()
+    assert_delivery(flows, links[1].compute_bound(), 5)
+
+    assert sender.wait(SETUP_TIMEOUT_S) == 0, "trenza send has failed"
+    assert Path("store/agent-0/study.dcm").read_bytes() == content
