@@ -59,3 +59,34 @@ map lookup would be.
 
 It saves about 10% of the node's CPU time in copy mode, where most of the remaining time is the protocol's. That does not pay for four capabilities
 and a bypassed firewall on most gateways. Zero-copy mode on a real card was not measured.
+
+## Method and figures of the finished back end
+
+The lab runs the traffic of the fleet's peak across a veth pair:
+
+```sh
+cargo build --release -F trenza/xdp
+ip netns add gateway; ip netns add fleet
+queues="numrxqueues 4 numtxqueues 4"
+ip -n gateway link add eth0 $queues type veth peer name eth0 $queues netns fleet
+ip -n gateway address add 192.0.2.1/24 dev eth0; ip -n gateway link set eth0 up
+ip -n fleet address add 192.0.2.2/24 dev eth0; ip -n fleet link set eth0 up
+lab="target/release/trenza-lab hosts"
+$lab prepare scenarios/hosts/capacity.toml --directory run --nodes 192.0.2.1:4433 --share-count 1 --scale 0.1 --start-delay-s 5
+ip netns exec gateway $lab node --directory run --index 0 --workers 4 --xdp-interface eth0 &
+ip netns exec fleet $lab fleet --directory run --index 0 --threads 4
+wait; $lab check --directory run
+```
+
+CPU time for each received packet, with one sent for every 4.6 received. Median and range of three alternating runs on 8-vCPU AMD EPYC
+virtual machines, in copy mode. The scenario was shortened to 32 s with a warm-up of 16 s.
+
+| Workers and queues | Packets/s | Back end | User, µs | Kernel, µs | Whole machine, µs |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 73,000 (`--scale 0.05`) | Sockets | 5.4 (5.2–5.9) | 4.2 (4.1–4.4) | 29.9 (29.1–30.0) |
+| 1 | 73,000 | AF_XDP | 6.0 (5.9–6.2) | 2.4 (2.3–2.5) | 29.4 (28.5–29.9) |
+| 4 | 142,000 | Sockets | 5.8 (5.8–6.1) | 4.8 (4.4–4.8) | 29.2 (28.2–29.3) |
+| 4 | 142,000 | AF_XDP | 6.8 (6.7–7.1) | 2.6 (2.5–2.7) | 28.3 (27.9–28.8) |
+
+The node needs 10 to 13% less CPU time. Its figures include verifying every byte and writing a record of each read. The whole machine's include the load
+generator's 20 to 24 µs, whose lag made three of the six runs with four workers invalid. Every byte arrived in all of them. Physical network cards and zero-copy mode are not measured.

@@ -276,3 +276,26 @@ Twelve further mismatches were not among them, most in rows that the list called
 The review was wrong twice. Its first advice on deviation 6 allowed a jump at the first RTT sample, which turned out to be the challenge's own, so that no
 packet had initial values. And it missed that a closing connection reused its ID from a restarted interface, which an assertion in the test network found.
 Reading does not find everything; such assertions are the better guard.
+
+## Where the text leaves a choice
+
+Bare section numbers are those of RFC 9000. `conforming-recovery.md` has the alternatives and their costs.
+
+| Section | Requirement | How Trenza meets it |
+| --- | --- | --- |
+| 8.2.1, 8.2.2 | Pad challenges and responses to 1,200 bytes | Between Trenza endpoints, the challenge of a rebound address and the client's response are not padded on an undersized link, or once the validation has taken three probe timeouts (one on a link of over 300 ms). Nor are those of a new link, or of a migration to one, that answers only small packets, if a class has no other. The MTU is then validated separately |
+| 8.2.2 | Answer each challenge once, without delay | A packet whose challenge would not be answered is discarded unprocessed and unacknowledged: if 16 responses wait for that address, if a client has left it, or if it seems to send copies of another's packets. Towards a Trenza gateway, a link also admits only seven such packets a second, or a sixth of its rate |
+| 9.3 | If a migration is permitted, send to the new address | It is permitted once the address is validated. Until then that gets challenges, responses, acknowledgments and copies of stalled bytes |
+| 9.3.3 | Challenge the previous address | Every connection does, in turn: one a second on each link while the path is still there, and at least seven a second after it has moved |
+| 9.4 | A challenge timer no shorter than the PTO | The timer starts at the PTO of RFC 9002 and doubles without a cap. The initial RTT is 150 ms. A packet that arrives from the address may cause a further challenge, which is more often than 8.2.1 recommends. A failed validation of an address that is known to the endpoint may start anew every 3 s |
+| 9.4 | Reset congestion control and RTT unless only the port changed | The state belongs to the link, and a new link starts from initial values. If its first acknowledgment has the old RTT, it resumes the old rate, with half to all of the old window. Other connections that move there share that state |
+| 9.5 | Use no connection ID for two addresses | A client keeps half of each path's IDs, and at least three, for links that are known to work. It finds those with a 1,200-byte datagram of a reserved version every 200 to 500 ms, which a server answers with Version Negotiation. While a class has no link, a Trenza server also gets a small echo request. With neither an address nor a spare, it closes with `NO_VIABLE_PATH` |
+| 10.3.1 | Compare every undecryptable datagram with the reset tokens | Each worker compares it at once, and passes it to the others within 50 ms |
+
+Section 9.5 has a cost. An interface that goes down within one to three round trips of starting to work uses up an ID. With few IDs left, a link therefore gets one only
+after up to 490 ms of uptime. That is too short for a long RTT. After about 23 such restarts
+in a row with no other link working (fewer without multipath, or just after paths were abandoned), the last ID waits until a link has answered for 5 s. That passes the bound of
+promise 3, but keeps the connection.
+
+A foreign client that leaves the server one ID can be answered at only one address. That is the source of its newest non-probing packet, or of a probing
+packet that no other has followed for a probe timeout.

@@ -42,3 +42,14 @@ Not built:
 | Reset tokens from AES instead of HMAC | 2.5% of a resumed one | A node that restarts into the new version could not reset its old connections |
 | Resumption without X25519 | 22% of a resumed one | A stolen ticket key would open recorded traffic |
 | Skipping the record keys that rustls derives and QUIC never uses | 3% of a resumed one | rustls has no switch for it |
+
+## The cost of the primitives
+
+`cargo bench -p trenza-proto --bench cryptography`, on one core of a shared AMD EPYC virtual machine:
+
+| Item | Cost |
+| --- | --- |
+| Server's TLS time, full and resumed handshake | 250 µs and 70 to 90 µs |
+| Keys of one connection | 481 bytes |
+| Seal and open 1,452 bytes, one connection | 0.55 to 0.72 µs |
+| The same, 90,000 connections in random order | 1.9 to 2.5 µs |

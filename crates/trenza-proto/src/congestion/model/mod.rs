@@ -3,6 +3,8 @@
 //!
 //! Lost packets and lost ACKs do not enter the simulation, so random loss costs no rate.
 //! `journal/congestion-control.md` says how the constants were chosen.
+//!
+#![doc = include_str!("design.md")]
 
 mod baseline;
 mod capacity;
