@@ -141,10 +141,6 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         gateways: TaskTracker::new(),
     });
     context.services.replace(config.list_services());
-    if let Some(tunnel) = &context.tunnel {
-        // An open queue keeps the device and its routes until the next program has its own.
-        upgrader.retain_descriptor(&tunnel.host)?;
-    }
     let inherited_stream_count = predecessor.map(|(mut inheritance, snapshot)| {
         let stream_count = snapshot.streams.count_streams();
         snapshot.streams.restore(&context, &mut inheritance);

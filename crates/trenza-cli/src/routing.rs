@@ -4,7 +4,6 @@ mod claim_warnings;
 mod status;
 
 use std::net::SocketAddr;
-use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -13,8 +12,8 @@ use anyhow::{Context, Result, bail};
 use clap::Subcommand;
 use trenza::{CredentialFiles, PeerIdentity};
 use trenza_pki::NetworkClaim;
-use trenza_tunnel::IpNet;
 use trenza_tunnel::host::{self, Host, HostOptions, RoutingPolicy, Uplink};
+use trenza_tunnel::{DeviceQueue, IpNet};
 
 pub use self::claim_warnings::ClaimWarnings;
 pub use self::status::{StartFailure, describe_fault, describe_tunnel};
@@ -53,7 +52,7 @@ pub fn run(command: &TunnelCommand) -> Result<()> {
 pub fn start_agent_host(
     config: &AgentConfig,
     tunnel: &AgentTunnel,
-) -> Result<(Arc<Host>, Vec<OwnedFd>)> {
+) -> Result<(Arc<Host>, Vec<DeviceQueue>)> {
     let (host, queues) = start_host(build_agent_options(config, tunnel), 1, &config.path)?;
     tokio::spawn(follow_certificate(
         Arc::downgrade(&host),
@@ -67,7 +66,7 @@ pub fn start_connector_host(
     tunnel: &ConnectorTunnel,
     queue_count: usize,
     path: &Path,
-) -> Result<(Arc<Host>, Vec<OwnedFd>)> {
+) -> Result<(Arc<Host>, Vec<DeviceQueue>)> {
     start_host(build_connector_options(tunnel), queue_count, path)
 }
 
@@ -106,7 +105,7 @@ fn start_host(
     options: HostOptions,
     queue_count: usize,
     path: &Path,
-) -> Result<(Arc<Host>, Vec<OwnedFd>)> {
+) -> Result<(Arc<Host>, Vec<DeviceQueue>)> {
     let result = Host::start(options, queue_count);
     let (host, queues) = result.with_context(|| format!("{}: key tunnel", path.display()))?;
     Ok((Arc::new(host), queues))

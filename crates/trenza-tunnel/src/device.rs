@@ -3,6 +3,8 @@
 //! Invariant: one process at a time reads a device. The kernel would let a second one add queues, and
 //! then give it some of the flows.
 
+mod queue;
+
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
@@ -10,6 +12,8 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::time::{Duration, Instant};
 
 use tun_rs::DeviceBuilder;
+
+pub use self::queue::DeviceQueue;
 
 /// Holds the packets of a burst, or of a short pause of the reader.
 const QUEUE_LENGTH: u32 = 4096;
@@ -42,7 +46,7 @@ impl NameLock {
 
 /// Creates the device `name`, or joins it, and returns `queue_count` new queues. It exists while a queue is open.
 ///
-/// Each packet follows a virtio header of 10 bytes, and may be segmented.
+/// No queue blocks. Each packet follows a virtio header of 10 bytes, and may be segmented.
 pub(crate) fn open_queues(name: &str, queue_count: usize) -> io::Result<Vec<OwnedFd>> {
     let device = DeviceBuilder::new()
         .name(name)
@@ -55,6 +59,9 @@ pub(crate) fn open_queues(name: &str, queue_count: usize) -> io::Result<Vec<Owne
     let mut queues = vec![device.as_fd().try_clone_to_owned()?];
     for _ in 1..queue_count {
         queues.push(device.try_clone()?.as_fd().try_clone_to_owned()?);
+    }
+    for queue in &queues {
+        rustix::io::ioctl_fionbio(queue, true)?;
     }
     Ok(queues)
 }

@@ -1,6 +1,5 @@
 //! Runs the two ends on tokio, between a TUN device and resumable streams.
 
-mod device_queue;
 mod hub;
 mod vehicle;
 

@@ -3,7 +3,7 @@
 //! Invariant: a packet for a tunnelled network enters the device or is refused. Only the tunnel's own packets,
 //! those for an attached LAN and the host's own for an uplink's attached network go elsewhere.
 //! The refusing routes and the rules outlive the
-//! process, and whatever another program removes is restored. No global setting is changed.
+//! process, and whatever another program removes is restored, the device too. No global setting is changed.
 
 mod kernel;
 mod netlink;
@@ -14,7 +14,7 @@ mod tests;
 
 use std::io;
 use std::net::IpAddr;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
@@ -23,9 +23,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
+use self::kernel::{Address, Operation};
 use self::netlink::{Changes, Netlink};
 use self::plan::Plan;
-use crate::device::{NameLock, open_queues};
+use crate::device::{DeviceQueue, NameLock, open_queues};
 
 /// The number of consecutive priorities that a vehicle's rules use.
 pub const RULE_PRIORITY_COUNT: u32 = 5;
@@ -35,7 +36,7 @@ const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
 /// Limits the work while the host's routes change continually.
 const MIN_PAUSE: Duration = Duration::from_millis(10);
 /// A route needs the device and its source address first, and one that replaces another may need that gone.
-const MAX_PASS_COUNT: usize = 5;
+const MAX_PASS_COUNT: usize = 6;
 
 /// What the host routes to a tunnel's device.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -93,9 +94,6 @@ pub enum HostError {
     /// Another process has a tunnel with this device.
     #[error("another process runs a tunnel on interface {0:?}")]
     InUse(String),
-    /// The device no longer exists.
-    #[error("interface {0:?} was deleted or renamed; restart the process")]
-    DeviceLost(String),
     /// The kernel denied a request.
     #[error("cannot {0}: {1}; a tunnel needs CAP_NET_ADMIN and access to /dev/net/tun")]
     Denied(String, io::Error),
@@ -121,32 +119,26 @@ impl HostError {
 pub struct Host {
     options: watch::Sender<HostOptions>,
     status: watch::Receiver<HostStatus>,
-    queue: OwnedFd,
+    queue: DeviceQueue,
     _lock: NameLock,
 }
 
 impl Host {
-    /// Creates the device and its routes, which takes milliseconds. Returns the device's queues, on which each
-    /// packet follows a virtio header of 10 bytes.
+    /// Creates the device and its routes, which takes milliseconds. Returns the device's queues.
     pub fn start(
         options: HostOptions,
         queue_count: usize,
-    ) -> Result<(Self, Vec<OwnedFd>), HostError> {
+    ) -> Result<(Self, Vec<DeviceQueue>), HostError> {
         let lock = lock_interface(&options.interface)?;
         // The networks are refused even if there is no device.
-        let queues = open_queues(&options.interface, queue_count).map_err(|error| {
-            drop(block_networks(&options));
-            HostError::new(
-                format!("create the TUN device {:?}", options.interface),
-                error,
-            )
-        })?;
-        let queue =
-            (queues[0].try_clone()).map_err(|error| HostError::new("duplicate a queue", error))?;
+        let descriptors = create_device(&options.interface, queue_count)
+            .inspect_err(|_| drop(block_networks(&options)))?;
+        let queues = Vec::from_iter(descriptors.into_iter().map(DeviceQueue::new));
+        let (queue, kept_queues) = (queues[0].clone(), queues.clone());
         let (options, option_receiver) = watch::channel(options);
         let (status_sender, status) = watch::channel(HostStatus::default());
         run_on_thread(async move |result_sender| {
-            let mut keeper = Keeper::new(option_receiver, status_sender)?;
+            let mut keeper = Keeper::new(option_receiver, status_sender, kept_queues)?;
             // Any other failure may come from an interface that is changing, as at boot, so it is retried.
             match keeper.update().await {
                 Err(error @ HostError::Denied(..)) => return Err(error),
@@ -167,7 +159,7 @@ impl Host {
         ))
     }
 
-    /// Applies new local networks or gateways. The interface, the table and the priority must stay.
+    /// Applies new networks, uplinks or gateways. The interface, the table and the priority must stay.
     pub fn update_options(&self, update: impl FnOnce(&mut HostOptions)) {
         self.options.send_if_modified(|options| {
             let previous = options.clone();
@@ -185,12 +177,10 @@ impl Host {
     pub fn get_status(&self) -> HostStatus {
         self.status.borrow().clone()
     }
-}
 
-/// A queue of the device, which keeps the device in existence.
-impl AsFd for Host {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.queue.as_fd()
+    /// Opens the present device again. The device exists while the descriptor is open, also across an `exec`.
+    pub fn duplicate_descriptor(&self) -> io::Result<OwnedFd> {
+        self.queue.duplicate_descriptor()
     }
 }
 
@@ -222,6 +212,11 @@ fn collect_warnings(options: &HostOptions, state: &kernel::State) -> Vec<String>
         settings::list_problems(options, state),
     ]
     .concat()
+}
+
+fn create_device(name: &str, queue_count: usize) -> Result<Vec<OwnedFd>, HostError> {
+    open_queues(name, queue_count)
+        .map_err(|error| HostError::new(format!("create the TUN device {name:?}"), error))
 }
 
 fn lock_interface(name: &str) -> Result<NameLock, HostError> {
@@ -282,6 +277,11 @@ struct Keeper {
     changes: Changes,
     options: watch::Receiver<HostOptions>,
     status: watch::Sender<HostStatus>,
+    queues: Vec<DeviceQueue>,
+    /// The index of the device to which `queues` belong, once it has been seen.
+    device_index: Option<u32>,
+    /// The addresses that the device has been given, and loses with their networks.
+    added_addresses: Vec<Address>,
     /// What the kernel had after the last successful update.
     installed: Plan,
 }
@@ -290,12 +290,16 @@ impl Keeper {
     fn new(
         options: watch::Receiver<HostOptions>,
         status: watch::Sender<HostStatus>,
+        queues: Vec<DeviceQueue>,
     ) -> Result<Self, HostError> {
         Ok(Self {
             netlink: Netlink::open()?,
             changes: Changes::subscribe()?,
             options,
             status,
+            queues,
+            device_index: None,
+            added_addresses: Vec::new(),
             installed: Plan::default(),
         })
     }
@@ -323,14 +327,25 @@ impl Keeper {
         for _ in 0..MAX_PASS_COUNT {
             let state = self.netlink.read_state().await?;
             self.set_warnings(collect_warnings(&options, &state));
-            let plan = Plan::new(&options, &state);
-            let operations = plan.list_operations(&options, &state);
-            if operations.is_empty() {
-                if state.find_link(&options.interface).is_none() {
-                    return Err(HostError::DeviceLost(options.interface));
+            let index = state.find_link(&options.interface).map(|link| link.index);
+            let is_lost =
+                index.is_none() || self.device_index.is_some_and(|own| Some(own) != index);
+            // If that fails, the refusing routes and the rules are still kept.
+            let mut device_result = Ok(());
+            if is_lost {
+                device_result = self.replace_device(&options.interface);
+                if device_result.is_ok() {
+                    continue;
                 }
+            } else {
+                self.device_index = index;
+            }
+            let plan = Plan::new(&options, &state);
+            let mut operations = plan.list_operations(&options, &state);
+            self.track_addresses(&options, &state, &mut operations);
+            if operations.is_empty() {
                 self.installed = plan;
-                return Ok(());
+                return device_result;
             }
             let installed = std::mem::take(&mut self.installed);
             if let Some(operation) = operations
@@ -338,14 +353,53 @@ impl Keeper {
                 .find(|operation| installed.is_restored_by(operation))
             {
                 warn!(%operation, "restoring what another program has removed");
-                self.status.send_modify(|status| {
-                    status.restore_count += 1;
-                    status.error = Some("routes or rules are being restored".into());
-                });
+                self.record_restoration();
             }
             self.netlink.apply_operations(&operations).await?;
         }
         Err(HostError::Contended)
+    }
+
+    /// Records the addresses that `operations` add, and removes those that are no longer local networks.
+    fn track_addresses(
+        &mut self,
+        options: &HostOptions,
+        state: &kernel::State,
+        operations: &mut Vec<Operation>,
+    ) {
+        let is_stale = |address: &mut Address| !options.local_networks.contains(&address.ip.into());
+        let stale = self.added_addresses.extract_if(.., is_stale);
+        let stale = stale.filter(|address| state.addresses.contains(address));
+        operations.extend(stale.map(Operation::DeleteAddress));
+        for operation in operations {
+            if let Operation::AddAddress(address) = operation
+                && !self.added_addresses.contains(address)
+            {
+                self.added_addresses.push(*address);
+            }
+        }
+    }
+
+    /// A renamed device ends when its queues are replaced.
+    fn replace_device(&mut self, name: &str) -> Result<(), HostError> {
+        let descriptors = create_device(name, self.queues.len())?;
+        warn!(
+            name,
+            "restoring the device that another program has removed"
+        );
+        for (queue, descriptor) in self.queues.iter().zip(descriptors) {
+            queue.replace(descriptor);
+        }
+        (self.device_index, self.installed) = Default::default();
+        self.record_restoration();
+        Ok(())
+    }
+
+    fn record_restoration(&self) {
+        self.status.send_modify(|status| {
+            status.restore_count += 1;
+            status.error = Some("routes or rules are being restored".into());
+        });
     }
 
     fn record_result(&self, result: Result<(), HostError>) {

@@ -21,6 +21,7 @@ mod stats;
 mod vehicle;
 mod wire;
 
+pub use device::DeviceQueue;
 pub use driver::{HubSession, HubTunnel, VehicleTunnel};
 pub use hub::{Claim, Hub, HubStream};
 pub use io::{DatagramStream, HubId, PacketWriter, StreamKey, StreamOpener};

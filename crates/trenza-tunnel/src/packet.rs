@@ -6,6 +6,7 @@
 mod edit;
 mod headers;
 pub(crate) mod icmp;
+pub(crate) mod reset;
 
 use std::net::IpAddr;
 
@@ -156,6 +157,18 @@ impl<'a> Packet<'a> {
             local,
             remote,
         }
+    }
+
+    /// The first sequence number of a TCP packet and how many it uses, which is 0 for any other packet.
+    pub fn get_sequence(&self) -> (u32, u32) {
+        let tcp = self.headers.get_tcp().filter(|tcp| !tcp.is_reset);
+        tcp.map_or((0, 0), |tcp| {
+            let flag_count = u32::from(tcp.is_syn) + u32::from(tcp.is_fin);
+            (
+                tcp.sequence,
+                self.headers.payload_length as u32 + flag_count,
+            )
+        })
     }
 
     /// The packets that this one stands for.

@@ -122,7 +122,7 @@ impl<S: DatagramStream> Queue<S> {
         self.update(now, path);
         let segment_count = packet.count_segments();
         let tcp = packet.headers.get_tcp();
-        let (is_reset, sequence) = (tcp.is_some_and(|tcp| tcp.is_reset), get_sequence(&packet));
+        let (is_reset, sequence) = (tcp.is_some_and(|tcp| tcp.is_reset), packet.get_sequence());
         if self.is_dedicated && segment_count == 1 && tcp.is_some() {
             let last = Some(LastPacket {
                 packet: packet.to_owned(),
@@ -230,7 +230,7 @@ impl<S: DatagramStream> Queue<S> {
     }
 
     fn write_packet(&mut self, now: Instant, path: &PathState, packet: &mut Packet) {
-        let (count, sequence) = (packet.count_segments(), get_sequence(packet));
+        let (count, sequence) = (packet.count_segments(), packet.get_sequence());
         let datagram = self.get_info(path).encode_packet(packet);
         match self.write_datagram(now, datagram, count as u16, sequence) {
             true => self.counters.sent.record_packet(packet),
@@ -308,16 +308,4 @@ impl<S: DatagramStream> Queue<S> {
             self.rate_start = (now, self.confirmed_offset);
         }
     }
-}
-
-/// The first sequence number of a TCP packet and how many it uses, which is 0 for any other packet.
-fn get_sequence(packet: &Packet) -> (u32, u32) {
-    let tcp = packet.headers.get_tcp().filter(|tcp| !tcp.is_reset);
-    tcp.map_or((0, 0), |tcp| {
-        let flag_count = u32::from(tcp.is_syn) + u32::from(tcp.is_fin);
-        (
-            tcp.sequence,
-            packet.headers.payload_length as u32 + flag_count,
-        )
-    })
 }

@@ -1,6 +1,7 @@
 //! The vehicle's end of a tunnel, without I/O.
 
 mod filter;
+mod openings;
 mod pool;
 mod repeats;
 mod uplink;
@@ -16,10 +17,12 @@ pub use self::uplink::RealtimeStatus;
 use self::uplink::Uplink;
 use crate::counters::DropReason;
 use crate::edge::Edge;
-use crate::flow::is_within;
+use crate::flow::{Direction, FlowKey, is_within};
 use crate::fragments::Fragments;
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::VehicleOptions;
+use crate::packet::reset::build_reset;
+use crate::packet::{OwnedPacket, Packet};
 use crate::stats::Stats;
 use crate::wire::{self, Message};
 
@@ -62,6 +65,25 @@ impl<O: StreamOpener> Vehicle<O> {
         &mut self.uplink.context.opener
     }
 
+    /// Replaces the options. Flows take their new class, and only those that are no longer allowed end. A TCP
+    /// connection is reset at once if it has a stream, and otherwise at its next segment.
+    pub fn set_options(
+        &mut self,
+        now: Instant,
+        options: VehicleOptions,
+        device: &mut impl PacketWriter,
+    ) {
+        self.filter.withdraw_unlisted(&options.inbound);
+        self.uplink.context.rules = options.rules.clone();
+        let is_allowed = |flow: &FlowKey| {
+            is_within(&options.routes, flow.remote.0) && !self.filter.is_withdrawn(flow)
+        };
+        for reset in self.uplink.review_flows(is_allowed) {
+            send_reset(now, reset, &mut self.uplink, &self.edge, device);
+        }
+        self.options = options;
+    }
+
     /// Sets the hubs that have issued a session, best first. The streams to any other are reset.
     pub fn set_hubs(&mut self, now: Instant, hubs: &[HubId]) {
         self.uplink.set_hubs(now, hubs);
@@ -87,7 +109,12 @@ impl<O: StreamOpener> Vehicle<O> {
             return counters.record_drop(DropReason::ForbiddenDestination);
         }
         (self.outbound_fragments).resolve(now, packet, counters, |packet| {
-            self.filter.record_outbound(now, &packet);
+            if let Err(reason) = self.filter.check_outbound(now, &packet) {
+                if let Some(reset) = answer_withdrawn(&self.filter, &packet, Direction::Uplink) {
+                    send_reset(now, reset, &mut self.uplink, &self.edge, device);
+                }
+                return counters.record_drop(reason);
+            }
             self.uplink.send_packet(now, packet, &self.edge, device);
         });
     }
@@ -106,6 +133,9 @@ impl<O: StreamOpener> Vehicle<O> {
         };
         (self.inbound_fragments).resolve(now, packet, counters, |packet| {
             if let Err(reason) = self.filter.check_inbound(now, &packet, &self.options) {
+                if let Some(reset) = answer_withdrawn(&self.filter, &packet, Direction::Downlink) {
+                    send_reset(now, reset, &mut self.uplink, &self.edge, device);
+                }
                 return counters.record_drop(reason);
             }
             self.edge.deliver_packet(&packet, device);
@@ -141,5 +171,34 @@ impl<O: StreamOpener> Vehicle<O> {
         let mut stats = self.edge.counters.take_snapshot();
         self.uplink.add_stats(&mut stats);
         stats
+    }
+}
+
+/// The RST for the sender of a `packet` in `direction`, if its flow is withdrawn (RFC 9293 section 3.5.2).
+fn answer_withdrawn(
+    filter: &Filter,
+    packet: &Packet,
+    direction: Direction,
+) -> Option<(Direction, OwnedPacket)> {
+    let flow = packet.get_flow(direction);
+    let tcp =
+        (packet.headers.get_tcp()).filter(|tcp| !tcp.is_reset && filter.is_withdrawn(&flow))?;
+    let reverse = match direction {
+        Direction::Uplink => Direction::Downlink,
+        Direction::Downlink => Direction::Uplink,
+    };
+    Some((reverse, build_reset(&flow, reverse, tcp.acknowledgment?)?))
+}
+
+fn send_reset<O: StreamOpener>(
+    now: Instant,
+    (direction, mut reset): (Direction, OwnedPacket),
+    uplink: &mut Uplink<O>,
+    edge: &Edge,
+    device: &mut impl PacketWriter,
+) {
+    match direction {
+        Direction::Uplink => uplink.send_packet(now, reset.as_packet(), edge, device),
+        Direction::Downlink => edge.deliver_packet(&reset.as_packet(), device),
     }
 }

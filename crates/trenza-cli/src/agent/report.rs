@@ -143,9 +143,9 @@ impl Agent {
     /// The working connection of the highest class, so that reports need none of their own.
     fn find_report_connection(&self) -> Option<Connection> {
         let forwards = self.forwards.iter().map(|forward| &*forward.dialer);
-        let tunnel = self.tunnel.iter().flat_map(|tunnel| &tunnel.dialers);
-        let dialers =
-            (forwards.chain(tunnel.map(|dialer| &**dialer))).chain(self.uploads.get_dialer());
+        let tunnel = Vec::from_iter(self.tunnel.iter().flat_map(|tunnel| tunnel.list_dialers()));
+        let dialers = (forwards.chain(tunnel.iter().map(|dialer| &**dialer)))
+            .chain(self.uploads.get_dialer());
         let connections = dialers.filter_map(|dialer| dialer.watch_connection().borrow().clone());
         connections.min_by_key(|connection| (connection.is_stalled(), connection.default_class()))
     }

@@ -3,15 +3,14 @@
 mod rtt;
 mod sessions;
 
-use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use trenza::{Class, Endpoint};
-use trenza_tunnel::VehicleTunnel;
 use trenza_tunnel::host::Host;
+use trenza_tunnel::{DeviceQueue, VehicleTunnel};
 use trenza_wire::control::ServiceState;
 use trenza_wire::status::TunnelStatus;
 
@@ -23,8 +22,7 @@ use crate::routing::describe_tunnel;
 
 pub struct Tunnel {
     pub host: Arc<Host>,
-    /// One for each class that a flow can have, most urgent first.
-    pub dialers: Vec<Arc<Dialer>>,
+    endpoint: Endpoint,
     data_path: Arc<VehicleTunnel>,
     sessions: Arc<Sessions>,
 }
@@ -34,26 +32,47 @@ impl Tunnel {
     pub fn spawn(
         config: &AgentConfig,
         tunnel: &AgentTunnel,
-        (host, mut queues): (Arc<Host>, Vec<OwnedFd>),
+        (host, mut queues): (Arc<Host>, Vec<DeviceQueue>),
         endpoint: &Endpoint,
     ) -> Result<Self> {
         let queue = queues.pop().context("the tunnel's device has no queue")?;
-        let data_path = Arc::new(VehicleTunnel::start(tunnel.options.clone(), queue)?);
+        let data_path = Arc::new(VehicleTunnel::start(tunnel.options.clone(), queue));
+        tokio::spawn(rtt::follow_links(endpoint.clone(), Arc::clone(&data_path)));
+        let running = Self {
+            host,
+            endpoint: endpoint.clone(),
+            sessions: Sessions::new(&data_path),
+            data_path,
+        };
+        running.dial_classes(config, tunnel);
+        Ok(running)
+    }
+
+    /// Replaces the rules, the inbound list and the routes, and ends only the flows that are no longer allowed.
+    /// It needs the agent's runtime. The interface, the routing table and the rule priority stay.
+    #[allow(dead_code)]
+    pub fn set_options(&self, config: &AgentConfig, tunnel: &AgentTunnel) {
+        self.dial_classes(config, tunnel);
+        // The resets of a removed route's connections pass `rp_filter` only while the host has that route.
+        self.data_path.set_options(tunnel.options.clone());
+        let routes = tunnel.options.routes.clone();
+        (self.host).update_options(|options| options.remote_networks = routes);
+    }
+
+    /// One for each class that a flow can have or could have, most urgent first.
+    pub fn list_dialers(&self) -> Vec<Arc<Dialer>> {
+        self.sessions.list_dialers()
+    }
+
+    fn dial_classes(&self, config: &AgentConfig, tunnel: &AgentTunnel) {
         let is_used = |name: &ClassName| {
             let mut classes = tunnel.options.rules.iter().map(|rule| rule.class);
             *name == ClassName::Standard || classes.any(|class| class == Class::from(*name))
         };
         let classes = ClassName::list_all().into_iter().filter(is_used);
-        let classes = classes.filter(|name| config.carries_class(*name));
-        let dial = |name: ClassName| (name, Dialer::spawn(endpoint, "tunnel", name.into(), None));
-        let dialers = Vec::from_iter(classes.map(dial));
-        tokio::spawn(rtt::follow_links(endpoint.clone(), Arc::clone(&data_path)));
-        Ok(Self {
-            host,
-            sessions: Sessions::spawn(&data_path, &dialers),
-            dialers: dialers.into_iter().map(|(_, dialer)| dialer).collect(),
-            data_path,
-        })
+        let classes = Vec::from_iter(classes.filter(|name| config.carries_class(*name)));
+        let dial = |name: ClassName| Dialer::spawn(&self.endpoint, "tunnel", name.into(), None);
+        self.sessions.add_classes(&classes, dial);
     }
 
     /// Resets the streams, and waits until the connectors know it.
@@ -64,11 +83,7 @@ impl Tunnel {
 
     pub fn get_status(&self) -> TunnelStatus {
         TunnelStatus {
-            connections: self
-                .dialers
-                .iter()
-                .map(|dialer| dialer.get_status())
-                .collect(),
+            connections: Vec::from_iter(self.list_dialers().iter().map(|each| each.get_status())),
             ..describe_tunnel(&self.host, self.data_path.get_stats(), self.is_up())
         }
     }
@@ -81,7 +96,12 @@ impl Tunnel {
     /// The state of the `realtime` flows, once there has been one.
     pub fn sample_feed(&self) -> Option<FeedSample> {
         let status = self.data_path.get_realtime_status();
-        let connection = self.dialers.first()?.watch_connection().borrow().clone();
+        let connection = self
+            .list_dialers()
+            .first()?
+            .watch_connection()
+            .borrow()
+            .clone();
         let is_connected = connection.is_some_and(|connection| !connection.is_stalled());
         let lacks_connector = is_connected && status.age > Duration::ZERO && !self.is_up();
         (status != Default::default()).then(|| FeedSample {

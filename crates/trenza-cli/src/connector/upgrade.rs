@@ -99,6 +99,9 @@ impl Upgrader {
             program.display()
         );
         let sockets = endpoint.duplicate_sockets()?;
+        // An open queue keeps the device and its routes until the next program has its own.
+        let queue = (context.tunnel.as_ref()).map(|tunnel| tunnel.host.duplicate_descriptor());
+        let queue = queue.transpose()?;
         info!(?program, "upgrading");
         flush_log();
 
@@ -112,8 +115,11 @@ impl Upgrader {
             },
             streams: StreamsSnapshot::take(context)?,
         };
-        let descriptors =
-            (sockets.iter().chain(&self.retained_descriptors)).map(AsRawFd::as_raw_fd);
+        let descriptors = (sockets
+            .iter()
+            .chain(&self.retained_descriptors)
+            .chain(&queue))
+        .map(AsRawFd::as_raw_fd);
         let descriptors = Vec::from_iter(descriptors.chain(snapshot.streams.list_descriptors()));
         execute_program(program, &descriptors, &snapshot.encode()?)
             .with_context(|| format!("cannot execute {}", program.display()))

@@ -1,7 +1,6 @@
 //! Runs a [`Hub`] on the threads that serve its streams.
 
 use std::io;
-use std::os::fd::{BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::thread::ThreadId;
 
@@ -10,8 +9,8 @@ use tokio::task::{AbortHandle, JoinSet};
 use trenza::resumable::{Expiry, Receiver, Sender, StreamError};
 use trenza_proto::Class;
 
-use super::device_queue::DeviceQueue;
 use super::{StreamSender, read_clock, read_datagrams};
+use crate::device::DeviceQueue;
 use crate::hub::{Claim, Hub};
 use crate::stats::Stats;
 
@@ -33,13 +32,14 @@ struct Readers {
 }
 
 impl HubTunnel {
-    /// Starts reading `queues`, the descriptors of a TUN device with offloads, on the current runtime.
-    pub fn start(options: crate::options::HubOptions, queues: Vec<OwnedFd>) -> io::Result<Self> {
+    /// Starts reading `queues` on the current runtime.
+    pub fn start(
+        options: crate::options::HubOptions,
+        queues: Vec<DeviceQueue>,
+    ) -> io::Result<Self> {
         if queues.is_empty() {
             return Err(io::Error::other("a tunnel needs a queue of its device"));
         }
-        let queues = queues.into_iter().map(DeviceQueue::new);
-        let queues = queues.collect::<io::Result<Vec<_>>>()?;
         let (hub, mut tasks) = (Arc::new(Hub::new(options)), JoinSet::new());
         let initial = Vec::from_iter(
             queues
@@ -100,11 +100,6 @@ impl HubTunnel {
     /// The present counters.
     pub fn get_stats(&self) -> Stats {
         self.hub.get_stats()
-    }
-
-    /// The descriptor of one queue. The device exists while a copy of it is open.
-    pub fn device_descriptor(&self) -> BorrowedFd<'_> {
-        self.queues[0].as_fd()
     }
 
     fn select_queue(&self) -> &DeviceQueue {

@@ -1,8 +1,6 @@
 //! Runs a [`Vehicle`] on the current runtime.
 
 use std::collections::HashMap;
-use std::io;
-use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,8 +10,8 @@ use tokio::task::JoinSet;
 use trenza::resumable::{Expiry, Session, StreamError, StreamKind};
 use trenza_proto::{Class, Instant};
 
-use super::device_queue::DeviceQueue;
 use super::{StreamSender, read_clock, read_datagrams};
+use crate::device::DeviceQueue;
 use crate::io::{HubId, StreamKey, StreamOpener};
 use crate::options::VehicleOptions;
 use crate::stats::Stats;
@@ -51,9 +49,8 @@ struct Opener {
 }
 
 impl VehicleTunnel {
-    /// Starts reading `queue`, the only queue of a TUN device with offloads.
-    pub fn start(options: VehicleOptions, queue: OwnedFd) -> io::Result<Self> {
-        let queue = DeviceQueue::new(queue)?;
+    /// Starts reading `queue`, the device's only queue.
+    pub fn start(options: VehicleOptions, queue: DeviceQueue) -> Self {
         let shared = Arc::new_cyclic(|shared| {
             let opener = Opener {
                 shared: Weak::clone(shared),
@@ -77,10 +74,15 @@ impl VehicleTunnel {
                 (timer.vehicle.lock()).handle_timeout(read_clock(), &mut &timer.queue);
             }
         });
-        Ok(Self {
+        Self {
             shared,
             _tasks: tasks,
-        })
+        }
+    }
+
+    /// See [`Vehicle::set_options`].
+    pub fn set_options(&self, options: VehicleOptions) {
+        (self.shared.vehicle.lock()).set_options(read_clock(), options, &mut &self.shared.queue);
     }
 
     /// Replaces the sessions, which list the best hub first. The streams to any other hub are reset.

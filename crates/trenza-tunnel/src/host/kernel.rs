@@ -163,6 +163,7 @@ pub enum Operation {
     AddAddress(Address),
     AddRoute(Route),
     AddRule(Rule),
+    DeleteAddress(Address),
     DeleteRoute(Route),
     DeleteRule(Rule),
 }
@@ -170,12 +171,14 @@ pub enum Operation {
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let verb = match self {
-            Self::DeleteRoute(_) | Self::DeleteRule(_) => "delete",
+            Self::DeleteAddress(_) | Self::DeleteRoute(_) | Self::DeleteRule(_) => "delete",
             _ => "add",
         };
         match self {
             Self::EnableLink(_) => write!(formatter, "set the tunnel's interface up"),
-            Self::AddAddress(address) => write!(formatter, "add the address {}", address.ip),
+            Self::AddAddress(address) | Self::DeleteAddress(address) => {
+                write!(formatter, "{verb} the address {}", address.ip)
+            }
             Self::AddRoute(Route {
                 destination, table, ..
             })

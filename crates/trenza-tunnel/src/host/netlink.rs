@@ -119,6 +119,13 @@ impl Netlink {
                     .execute()
                     .await
             }
+            Operation::DeleteAddress(address) => {
+                self.0
+                    .address()
+                    .del(encode_address(address))
+                    .execute()
+                    .await
+            }
             // Without NLM_F_APPEND, an IPv4 route precedes those with its prefix and metric.
             Operation::AddRoute(route) if route.target == Target::Throw => {
                 let request = self.0.route().add(encode_route(route));

@@ -551,10 +551,22 @@ mod namespaces {
             "10.64.1.1/32".parse().unwrap(),
             "fd00:65::1/128".parse().unwrap(),
         ];
-        let _host = start_host(&router, &options);
+        let host = start_host(&router, &options);
         expect_route(&router, "10.20.0.5", "dev wwan0");
         expect_route(&router, "10.21.0.5", "src 10.64.1.1");
         expect_route(&router, "fd00:21::5", "src fd00:65::1");
+
+        // A reload and a renewal change both while it runs.
+        let parse = |texts: [&str; 2]| Vec::from(texts.map(|text| text.parse().unwrap()));
+        host.update_options(|options| {
+            options.remote_networks = parse(["10.22.0.0/24", "fd00:22::/64"]);
+            options.local_networks = parse(["10.64.1.2/32", "fd00:65::2/128"]);
+        });
+        expect_route(&router, "10.22.0.5", "src 10.64.1.2");
+        expect_route(&router, "fd00:22::5", "src fd00:65::2");
+        for address in ["10.21.0.5", "10.64.1.1", "fd00:21::5", "fd00:65::1"] {
+            expect_route(&router, address, "dev wwan0");
+        }
     }
 
     #[test]

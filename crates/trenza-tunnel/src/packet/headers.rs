@@ -53,6 +53,7 @@ pub(crate) enum Transport {
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) struct Tcp {
     pub sequence: u32,
+    pub acknowledgment: Option<u32>,
     pub is_syn: bool,
     pub is_fin: bool,
     pub is_reset: bool,
@@ -127,6 +128,7 @@ impl Headers {
                 self.ports = [tcp.source_port(), tcp.destination_port()];
                 self.transport = Transport::Tcp(Tcp {
                     sequence: tcp.sequence_number(),
+                    acknowledgment: tcp.ack().then(|| tcp.acknowledgment_number()),
                     is_syn: tcp.syn(),
                     is_fin: tcp.fin(),
                     is_reset: tcp.rst(),

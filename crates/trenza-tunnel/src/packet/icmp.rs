@@ -7,7 +7,7 @@ use etherparse::{Icmpv4Type, Icmpv6Type, PacketBuilder, icmpv4, icmpv6};
 use super::{Packet, Transport};
 use crate::options::MTU;
 
-const HOP_LIMIT: u8 = 64;
+pub(super) const HOP_LIMIT: u8 = 64;
 /// With it, an IPv4 error stays within the 576 bytes of RFC 1812 section 4.3.2.3.
 const MAX_QUOTE_LENGTH: usize = 548;
 

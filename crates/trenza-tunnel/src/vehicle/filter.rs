@@ -1,21 +1,23 @@
 //! Decides which packets from the hubs reach the vehicle's network.
 //!
 //! Invariant: nothing opens a flow towards the vehicle unless `inbound` lists it. TCP needs no state,
-//! since only an opening SYN can start a connection, and so it also passes after a restart.
+//! since only an opening SYN can start a connection, and so it also passes after a restart. The exception is a
+//! connection that a new `inbound` list has withdrawn.
 
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use trenza_proto::Instant;
 
+use super::openings::Openings;
 use crate::counters::DropReason;
 use crate::flow::{Direction, FlowKey, is_within};
-use crate::options::VehicleOptions;
+use crate::options::{FlowPattern, VehicleOptions};
 use crate::packet::{Packet, Transport};
 
 /// How long answers pass after a flow's last packet (RFC 4787, REQ-5).
 const FLOW_TIMEOUT: Duration = Duration::from_secs(300);
-/// The limit of each of the two tables.
+/// The limit of each table.
 const MAX_FLOW_COUNT: usize = 8192;
 
 /// The flows other than TCP that the vehicle has sent on, least recently used first. A scan fills only
@@ -24,20 +26,42 @@ const MAX_FLOW_COUNT: usize = 8192;
 pub(super) struct Filter {
     unanswered: LinkedHashMap<FlowKey, Instant>,
     answered: LinkedHashMap<FlowKey, Instant>,
+    openings: Openings,
 }
 
 impl Filter {
-    pub fn record_outbound(&mut self, now: Instant, packet: &Packet) {
-        if matches!(
-            packet.headers.transport,
-            Transport::Tcp(_) | Transport::IcmpError(_)
-        ) {
-            return;
-        }
+    pub fn check_outbound(&mut self, now: Instant, packet: &Packet) -> Result<(), DropReason> {
         let flow = packet.get_flow(Direction::Uplink);
-        match self.answered.to_back(&flow) {
-            Some(time) => *time = now,
-            None => insert_flow(&mut self.unanswered, flow, now),
+        match packet.headers.transport {
+            Transport::IcmpError(_) => {}
+            Transport::Tcp(tcp) if tcp.is_opening => self.openings.remove_flow(&flow),
+            Transport::Tcp(_) if self.is_withdrawn(&flow) => return Err(DropReason::Filtered),
+            Transport::Tcp(tcp) if tcp.is_syn => self.openings.record_answer(flow),
+            Transport::Tcp(tcp) if tcp.is_fin || tcp.is_reset => self.openings.record_close(&flow),
+            Transport::Tcp(_) => {}
+            _ => match self.answered.to_back(&flow) {
+                Some(time) => *time = now,
+                None => {
+                    if !self.unanswered.contains_key(&flow) {
+                        self.openings.record_answer(flow);
+                    }
+                    insert_flow(&mut self.unanswered, flow, now);
+                }
+            },
+        }
+        Ok(())
+    }
+
+    pub fn is_withdrawn(&self, flow: &FlowKey) -> bool {
+        self.openings.is_withdrawn(flow)
+    }
+
+    /// Ends the flows that the backend has opened and `inbound` does not list.
+    pub fn withdraw_unlisted(&mut self, inbound: &[FlowPattern]) {
+        let is_listed = |flow: &FlowKey, dscp| is_listed(inbound, flow, dscp);
+        for flow in self.openings.withdraw_unlisted(is_listed) {
+            self.answered.remove(&flow);
+            self.unanswered.remove(&flow);
         }
     }
 
@@ -48,7 +72,13 @@ impl Filter {
         options: &VehicleOptions,
     ) -> Result<(), DropReason> {
         let (flow, dscp) = (packet.get_flow(Direction::Downlink), packet.headers.dscp());
-        let is_listed = || (options.inbound.iter()).any(|pattern| flow.matches(dscp, pattern));
+        let admit_opening = |filter: &mut Self| {
+            let is_listed = is_listed(&options.inbound, &flow, dscp);
+            if is_listed {
+                filter.openings.record_opening(flow, dscp);
+            }
+            is_listed
+        };
         let is_allowed = match packet.headers.transport {
             // Any router on the way may send it.
             Transport::IcmpError(quoted_source) => quoted_source == packet.destination(),
@@ -56,9 +86,17 @@ impl Filter {
             _ if !is_within(&options.routes, packet.source()) => {
                 return Err(DropReason::ForbiddenSource);
             }
-            Transport::Tcp(tcp) => !tcp.is_opening || is_listed(),
-            Transport::EchoRequest => is_listed(),
-            Transport::Udp | Transport::Other => self.record_answer(now, flow) || is_listed(),
+            Transport::Tcp(tcp) if tcp.is_opening => admit_opening(self),
+            Transport::Tcp(tcp) => {
+                if tcp.is_reset {
+                    self.openings.record_close(&flow);
+                }
+                !self.is_withdrawn(&flow)
+            }
+            Transport::EchoRequest => is_listed(&options.inbound, &flow, dscp),
+            Transport::Udp | Transport::Other => {
+                self.record_answer(now, flow) || admit_opening(self)
+            }
         };
         is_allowed.then_some(()).ok_or(DropReason::Filtered)
     }
@@ -81,9 +119,13 @@ impl Filter {
     }
 }
 
-fn insert_flow(table: &mut LinkedHashMap<FlowKey, Instant>, flow: FlowKey, now: Instant) {
+fn is_listed(inbound: &[FlowPattern], flow: &FlowKey, dscp: u8) -> bool {
+    inbound.iter().any(|pattern| flow.matches(dscp, pattern))
+}
+
+pub(super) fn insert_flow<T>(table: &mut LinkedHashMap<FlowKey, T>, flow: FlowKey, value: T) {
     // This also moves an existing entry to the back.
-    table.insert(flow, now);
+    table.insert(flow, value);
     if table.len() > MAX_FLOW_COUNT {
         table.pop_front();
     }

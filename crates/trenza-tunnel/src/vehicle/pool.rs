@@ -14,6 +14,7 @@ use crate::counters::Counters;
 use crate::flow::{Direction, FlowKey, FlowKind};
 use crate::io::{HubId, StreamKey, StreamOpener};
 use crate::options::Rule;
+use crate::packet::reset::build_reset;
 use crate::packet::{OwnedPacket, Packet, Transport};
 use crate::queue::{PathState, Queue};
 use crate::stats::Stats;
@@ -77,13 +78,24 @@ struct Owner {
     packet_count: u32,
     is_established: bool,
     is_closing: bool,
+    /// The next TCP sequence number of each [`Direction`].
+    next_sequences: [Option<u32>; 2],
 }
 
 impl Owner {
-    fn record_packet(&mut self, packet: &Packet) {
+    fn record_packet(&mut self, packet: &Packet, direction: Direction) {
         self.packet_count = self.packet_count.saturating_add(1);
         match packet.headers.get_tcp() {
             Some(tcp) => {
+                let (start, count) = packet.get_sequence();
+                let (end, next) = (
+                    start.wrapping_add(count),
+                    &mut self.next_sequences[direction as usize],
+                );
+                let is_later = next.is_none_or(|next| end.wrapping_sub(next).cast_signed() > 0);
+                if !tcp.is_reset && (tcp.is_syn || is_later) {
+                    *next = Some(end);
+                }
                 self.is_established |= packet.headers.payload_length > 0;
                 self.is_closing = !tcp.is_syn && (self.is_closing || tcp.is_fin || tcp.is_reset);
             }
@@ -252,6 +264,41 @@ impl<O: StreamOpener> Pool<O> {
         self.remove_streams(now, |queue, _| queue.is_dedicated && queue.held_bytes() > 0)
     }
 
+    /// Ends the flows for which `is_allowed` is false, and returns a RST for each direction of their connections.
+    /// A flow to which the rules now give another class gets another stream with its next packet.
+    pub fn review_flows(
+        &mut self,
+        context: &Context<O>,
+        is_allowed: impl Fn(&FlowKey) -> bool,
+    ) -> Vec<(Direction, OwnedPacket)> {
+        let mut resets = Vec::new();
+        self.flows.retain(|flow, number| {
+            let Some(Entry {
+                queue,
+                owner: Some(owner),
+                ..
+            }) = self.entries.get_mut(number)
+            else {
+                return true;
+            };
+            if !is_allowed(flow) {
+                for direction in [Direction::Uplink, Direction::Downlink] {
+                    let sequence = owner.next_sequences[direction as usize];
+                    let reset =
+                        sequence.and_then(|sequence| build_reset(flow, direction, sequence));
+                    resets.extend(reset.map(|reset| (direction, reset)));
+                }
+                owner.is_closing = true;
+                // Its RST must follow its packets on their stream.
+                return true;
+            }
+            let is_kept = context.find_class(flow, owner.dscp).unwrap_or_default() == queue.class;
+            owner.is_closing |= !is_kept;
+            is_kept
+        });
+        resets
+    }
+
     /// Measures the queues, and ends idle flows and streams. Returns the RSTs that need another stream.
     pub fn handle_timeout(&mut self, now: Instant, context: &mut Context<O>) -> Vec<OwnedPacket> {
         let (mut idle_flows, mut idle_streams) = (Vec::new(), Vec::new());
@@ -350,7 +397,7 @@ impl<O: StreamOpener> Pool<O> {
         let entry = self.entries.get_mut(&number)?;
         entry.use_time = now;
         if let Some(owner) = &mut entry.owner {
-            owner.record_packet(packet);
+            owner.record_packet(packet, direction);
         }
         Some(number)
     }
@@ -408,6 +455,7 @@ impl<O: StreamOpener> Pool<O> {
             packet_count: 0,
             is_established: false,
             is_closing: false,
+            next_sequences: [None; 2],
         });
         self.flows.insert(flow, number);
         Some(number)

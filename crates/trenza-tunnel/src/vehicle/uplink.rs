@@ -12,7 +12,7 @@ use super::pool::{Context, Pool};
 use super::repeats::Repeats;
 use crate::counters::DropReason;
 use crate::edge::Edge;
-use crate::flow::Direction;
+use crate::flow::{Direction, FlowKey};
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::MAX_HUB_COUNT;
 use crate::packet::icmp::Refusal;
@@ -106,6 +106,15 @@ impl<O: StreamOpener> Uplink<O> {
     pub fn set_rtt(&mut self, rtt: Duration) {
         self.rtt = rtt;
         self.pools.iter_mut().for_each(|pool| pool.set_rtt(rtt));
+    }
+
+    /// See [`Pool::review_flows`].
+    pub fn review_flows(
+        &mut self,
+        is_allowed: impl Fn(&FlowKey) -> bool,
+    ) -> Vec<(Direction, OwnedPacket)> {
+        let pools = self.pools.iter_mut();
+        Vec::from_iter(pools.flat_map(|pool| pool.review_flows(&self.context, &is_allowed)))
     }
 
     pub fn is_up(&self, now: Instant) -> bool {

@@ -11,6 +11,7 @@ mod packets;
 mod pipes;
 mod properties;
 mod queues;
+mod reloads;
 mod simulated;
 mod steps;
 mod streams;

@@ -11,8 +11,8 @@ use anyhow::Result;
 use futures_util::FutureExt;
 use tokio::time::{Instant, timeout};
 use tracing::warn;
-use trenza::Connection;
 use trenza::resumable::{Client, ClientConfig, Session, SessionError};
+use trenza::{Class, Connection};
 use trenza_tunnel::{HubId, HubSession, MAX_HUB_COUNT, VehicleTunnel};
 use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
 
@@ -29,9 +29,10 @@ type Index = Option<u8>;
 
 pub struct Sessions {
     tunnel: Arc<VehicleTunnel>,
-    dialers: Vec<(ClassName, Arc<Dialer>)>,
-    /// By the request's index and the position in `dialers`. `None` once the agent stops.
-    clients: Mutex<Option<BTreeMap<(Index, usize), ClientState>>>,
+    /// A class stays when a reload removes its last rule, since its streams may still hold packets.
+    dialers: Mutex<BTreeMap<Class, (ClassName, Arc<Dialer>)>>,
+    /// `None` once the agent stops.
+    clients: Mutex<Option<BTreeMap<(Index, Class), ClientState>>>,
 }
 
 struct ClientState {
@@ -40,17 +41,48 @@ struct ClientState {
 }
 
 impl Sessions {
-    pub fn spawn(tunnel: &Arc<VehicleTunnel>, dialers: &[(ClassName, Arc<Dialer>)]) -> Arc<Self> {
-        let sessions = Arc::new(Self {
+    pub fn new(tunnel: &Arc<VehicleTunnel>) -> Arc<Self> {
+        Arc::new(Self {
             tunnel: Arc::clone(tunnel),
-            dialers: dialers.to_vec(),
+            dialers: Mutex::default(),
             clients: Mutex::new(Some(BTreeMap::new())),
-        });
-        // The other classes ask only for the connectors that exist.
-        for index in (0..MAX_HUB_COUNT as u8).map(Some).chain([None]) {
-            sessions.start_client(index, 0);
+        })
+    }
+
+    /// Asks for sessions of `classes`, which list the most urgent first. `dial` is called for each new class.
+    pub fn add_classes(
+        self: &Arc<Self>,
+        classes: &[ClassName],
+        dial: impl Fn(ClassName) -> Arc<Dialer>,
+    ) {
+        for name in classes {
+            let mut dialers = self.dialers.lock().unwrap();
+            dialers
+                .entry((*name).into())
+                .or_insert_with(|| (*name, dial(*name)));
         }
-        sessions
+        // The other classes ask only for the connectors that exist.
+        for name in classes.iter().take(1) {
+            for index in (0..MAX_HUB_COUNT as u8).map(Some).chain([None]) {
+                self.start_client(index, (*name).into());
+            }
+        }
+        let clients = self.clients.lock().unwrap();
+        let answered = clients
+            .iter()
+            .flatten()
+            .filter(|(_, state)| state.session.is_some());
+        let indices = Vec::from_iter(answered.filter_map(|((index, _), _)| *index));
+        drop(clients);
+        indices
+            .into_iter()
+            .for_each(|index| self.start_every_class(index));
+    }
+
+    /// Most urgent first.
+    pub fn list_dialers(&self) -> Vec<Arc<Dialer>> {
+        let dialers = self.dialers.lock().unwrap();
+        Vec::from_iter(dialers.values().map(|(_, dialer)| Arc::clone(dialer)))
     }
 
     /// Resets all streams, and returns their clients.
@@ -60,20 +92,33 @@ impl Sessions {
         clients.into_values().map(|state| state.client).collect()
     }
 
-    fn start_client(self: &Arc<Self>, index: Index, position: usize) {
-        let mut clients = self.clients.lock().unwrap();
-        if let (Some(clients), Some((class, dialer))) = (&mut *clients, self.dialers.get(position))
-            && !clients.contains_key(&(index, position))
-            && let Ok(client) = create_client(dialer, *class, index)
-        {
-            tokio::spawn(Arc::clone(self).follow_client(client.clone(), index, position));
-            let session = None;
-            clients.insert((index, position), ClientState { client, session });
+    fn start_every_class(self: &Arc<Self>, index: u8) {
+        for class in Class::ALL {
+            self.start_client(Some(index), class);
         }
     }
 
-    async fn follow_client(self: Arc<Self>, client: Client, index: Index, position: usize) {
-        let class = self.dialers[position].0;
+    fn start_client(self: &Arc<Self>, index: Index, class: Class) {
+        let dialer = self.dialers.lock().unwrap().get(&class).cloned();
+        let mut clients = self.clients.lock().unwrap();
+        if let (Some(clients), Some((name, dialer))) = (&mut *clients, dialer)
+            && !clients.contains_key(&(index, class))
+            && let Ok(client) = create_client(&dialer, name, index)
+        {
+            tokio::spawn(Arc::clone(self).follow_client(client.clone(), index, name, dialer));
+            let session = None;
+            clients.insert((index, class), ClientState { client, session });
+        }
+    }
+
+    async fn follow_client(
+        self: Arc<Self>,
+        client: Client,
+        index: Index,
+        class: ClassName,
+        dialer: Arc<Dialer>,
+    ) {
+        let key = (index, class.into());
         let (mut hub, mut renewal_time, mut has_warned) = (None, Instant::now(), false);
         loop {
             let result = timeout(CHECK_INTERVAL, client.session()).await;
@@ -82,22 +127,22 @@ impl Sessions {
                 let session = describe_session(session, class);
                 hub = session.as_ref().map(|session| session.hub);
                 (renewal_time, has_warned) = (Instant::now(), false);
-                self.publish_session((index, position), session);
-                if index.is_some() {
-                    (1..self.dialers.len()).for_each(|other| self.start_client(index, other));
+                self.publish_session(key, session);
+                if let Some(index) = index {
+                    self.start_every_class(index);
                 }
                 let _ = timeout(CHECK_INTERVAL, client.wait_for_other_label(Some(&label))).await;
                 continue;
             }
             let has_failed = |hub: &mut HubId| self.tunnel.has_failed(*hub, renewal_time.elapsed());
             if hub.take_if(has_failed).is_some() {
-                self.publish_session((index, position), None);
+                self.publish_session(key, None);
             }
             if let Ok(Err(error)) = result {
                 if index.is_none() && !std::mem::replace(&mut has_warned, true) {
                     warn!(%error, "the gateway has no [tunnel] with connectors");
                 }
-                let answer = handle_refusal(&client, &self.dialers[position].1);
+                let answer = handle_refusal(&client, &dialer);
                 // A reload can give the gateway a tunnel while the connection lasts.
                 if timeout(RETRY_INTERVAL, answer).await.is_err() {
                     client.repeat_session_request();
@@ -106,7 +151,7 @@ impl Sessions {
         }
     }
 
-    fn publish_session(&self, key: (Index, usize), session: Option<HubSession>) {
+    fn publish_session(&self, key: (Index, Class), session: Option<HubSession>) {
         if let Some(clients) = &mut *self.clients.lock().unwrap()
             && let Some(state) = clients.get_mut(&key)
         {

@@ -192,15 +192,29 @@ fn an_agent_whose_name_server_is_behind_the_tunnel_restarts_with_the_last_addres
 
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "no reply since the device was deleted")]
-fn known_issue_a_deleted_device_is_created_again() {
-    let mut network = Network::new(1, 1, 1, Table::new());
-    network.start();
-    network.vehicles[0].router.run("ip link delete trenza0");
-    let has_reply = (0..10).any(|_| {
-        std::thread::sleep(std::time::Duration::from_secs(1));
-        network.device().can_ping(BACKEND)
-    });
+fn a_deleted_device_is_created_again() {
+    let network = Network::start_small(Table::new());
+    let (vehicle, hub) = (&network.vehicles[0], &network.hubs[0]);
+    let stream = RecordStream::connect(&vehicle.device, &network.backend, BACKEND, 2575);
+    for (host, node) in [
+        (&vehicle.router, &vehicle.agent),
+        (&hub.host, &hub.connector),
+    ] {
+        for script in [
+            "ip link delete trenza0",
+            "ip link set trenza0 name renamed0 || ip link set trenza0 down name renamed0",
+        ] {
+            let count = get_tunnel_count(node, "/restore_count");
+            host.run(script);
+            wait_until(script, || {
+                get_tunnel_count(node, "/restore_count") > count
+                    && get_tunnel_status(node)["up"] == true
+            });
+            stream.wait_for_delivery();
+            wait_until("the end of the renamed device", || {
+                !host.run("ip link").contains("renamed0")
+            });
+        }
+    }
     network.assert_no_leaks();
-    assert!(has_reply, "no reply since the device was deleted");
 }

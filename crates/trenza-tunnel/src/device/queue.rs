@@ -1,12 +1,12 @@
-//! One queue of a TUN device.
+//! One queue of a TUN device, which outlasts the device's replacement.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::Arc;
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use tokio::net::unix::pipe;
+use tokio::sync::watch;
 
 use crate::io::PacketWriter;
 use crate::packet::VIRTIO_HEADER_LENGTH;
@@ -18,25 +18,38 @@ const MAX_BATCH_BYTES: usize = 256 << 10;
 const MAX_BATCH_COUNT: usize = 64;
 const ERROR_DELAY: Duration = Duration::from_secs(5);
 
+/// A queue of the device that a [`Host`](crate::host::Host) keeps. Each packet follows a virtio header of 10 bytes.
 #[derive(Clone)]
-pub(super) struct DeviceQueue(Arc<File>);
+pub struct DeviceQueue(watch::Sender<File>);
 
 impl DeviceQueue {
-    pub fn new(descriptor: OwnedFd) -> io::Result<Self> {
-        rustix::io::ioctl_fionbio(&descriptor, true)?;
-        Ok(Self(Arc::new(descriptor.into())))
+    /// `descriptor` must not block.
+    pub(crate) fn new(descriptor: OwnedFd) -> Self {
+        Self(watch::Sender::new(descriptor.into()))
     }
 
-    pub fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+    /// Moves every clone to the queue `descriptor` of another device.
+    pub(crate) fn replace(&self, descriptor: OwnedFd) {
+        self.0.send_replace(descriptor.into());
+    }
+
+    pub(crate) fn duplicate_descriptor(&self) -> io::Result<OwnedFd> {
+        Ok(self.0.borrow().try_clone()?.into())
     }
 
     /// Passes the result of each read to `handle`, and never returns.
-    pub async fn read_packets(&self, mut handle: impl FnMut(&mut [u8])) {
+    pub(crate) async fn read_packets(&self, mut handle: impl FnMut(&mut [u8])) {
+        let mut replacements = self.0.subscribe();
         loop {
-            let Err(error) = self.read_until_error(&mut handle).await;
-            tracing::error!(%error, "cannot read the tunnel's device");
-            tokio::time::sleep(ERROR_DELAY).await;
+            let read = async {
+                let Err(error) = self.read_until_error(&mut handle).await;
+                tracing::error!(%error, "cannot read the tunnel's device");
+                tokio::time::sleep(ERROR_DELAY).await;
+            };
+            tokio::select! {
+                () = read => {}
+                _ = replacements.changed() => {}
+            }
         }
     }
 
@@ -46,7 +59,7 @@ impl DeviceQueue {
     ) -> io::Result<std::convert::Infallible> {
         // A duplicate can be registered while an earlier reader of this queue is still being dropped.
         // This is tokio's safe wrapper for any readable descriptor.
-        let reader = pipe::Receiver::from_file_unchecked(self.0.try_clone()?)?;
+        let reader = pipe::Receiver::from_owned_fd_unchecked(self.duplicate_descriptor()?)?;
         let mut buffer = vec![0; BUFFER_LENGTH];
         let (mut batch_count, mut batch_bytes) = (0, 0);
         loop {
@@ -71,6 +84,6 @@ impl DeviceQueue {
 impl PacketWriter for &DeviceQueue {
     fn write_packet(&mut self, header: &[u8; VIRTIO_HEADER_LENGTH], packet: &[u8]) -> bool {
         let slices = [IoSlice::new(header), IoSlice::new(packet)];
-        (&*self.0).write_vectored(&slices).is_ok()
+        (&*self.0.borrow()).write_vectored(&slices).is_ok()
     }
 }
