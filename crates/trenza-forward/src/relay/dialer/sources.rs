@@ -210,7 +210,8 @@ fn create_tcp_socket(source: SocketAddr) -> io::Result<Socket> {
     let socket = tcp::create_socket(source)?;
     if source.port() == 0 {
         // Leaves the choice of the port to `connect`, which shares ports between destinations.
-        setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
+        // Without the option, as under qemu-user, the ports only run out sooner.
+        let _ = setsockopt(&socket, sockopt::IpBindAddressNoPort, &true);
         request_sequential_port_search(&socket);
     } else {
         // Linux lets a socket that names its port take over a connection in TIME_WAIT, provided
