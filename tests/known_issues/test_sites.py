@@ -1,7 +1,7 @@
 """Open bugs and regression checks of sites, and of a connector's stop or upgrade."""
 
 import pytest
-from entries import create_check, create_regression, run_entry
+from entries import create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
@@ -10,9 +10,9 @@ ENTRIES = [
     create_regression("sites.check_site_loss_on_satellite"),
     create_regression("sites.check_new_connection_at_upgrade_and_gateway_pause"),
     create_regression("sites.check_message_at_connector_restart_without_coverage"),
-    create_check("sites.check_message_at_backend_restart_without_coverage", "the agent cannot know whether the old gateway has relayed it"),
+    create_regression("sites.check_message_at_backend_restart_without_coverage"),
     create_regression("sites.check_message_at_connector_failover"),
-    create_check("sites.check_messages_at_site_loss", "no gateway can tell whether the lost connector has delivered them"),
+    create_regression("sites.check_messages_at_site_loss"),
 ]
 # fmt: on
 

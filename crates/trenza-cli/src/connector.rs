@@ -9,6 +9,7 @@ mod liveness;
 mod node_id;
 mod plain_receiver;
 mod snapshot;
+mod stop_records;
 mod streams;
 mod tunnel;
 mod upgrade;
@@ -39,6 +40,7 @@ use self::drain::drain_streams;
 use self::listeners::Listeners;
 use self::node_id::derive_node_id;
 use self::snapshot::{Snapshot, WaitingStreams};
+use self::stop_records::StopRecords;
 use self::streams::StreamTable;
 use self::tunnel::Tunnel;
 use self::upgrade::{Upgrader, check_upgrade};
@@ -79,6 +81,7 @@ struct ConnectorContext {
     gateways: TaskTracker,
     streams: Arc<StreamTable>,
     waiting_streams: WaitingStreams,
+    stop_records: StopRecords,
     /// Cancelled at SIGTERM.
     drain: CancellationToken,
 }
@@ -132,6 +135,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         liveness_port: liveness::spawn_listener(&config, InstanceId(instance)),
         streams: StreamTable::new(&services),
         waiting_streams: WaitingStreams::default(),
+        stop_records: StopRecords::open(&config.state_directory),
         drain: CancellationToken::new(),
         services,
         tunnel,
@@ -229,6 +233,9 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         () = drain_streams(&context) => {}
         () = wait_for_second_signal => {}
     }
+    (context.stop_records)
+        .record_stop(context.instance, &context.acceptor)
+        .await;
     endpoint
         .shutdown(CLOSE_CODE_STOPPING, "the connector is stopping")
         .await;

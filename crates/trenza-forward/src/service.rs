@@ -221,7 +221,8 @@ impl Service {
         let (name, priority) = (&origin.vehicle.name, origin.class.into());
         let has_message = || may_hold_message(receive, origin.class);
         let connection = (self.dialer).connect_tcp(name, priority, report_overload, has_message);
-        let (socket, slot) = self.record_attempt(connection.await)?;
+        let (socket, slot) =
+            (self.record_attempt(connection.await)).map_err(Refusal::mark_unconnected)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
         let header = self.build_proxy_header(origin, slot.address)?;
         let socket = ProgramSocket::for_service(socket, &self.counters);

@@ -14,6 +14,7 @@ const REQUEST_LENGTH: u32 = 16 + 56;
 const TYPE_OFFSET: usize = 4;
 const STATE_OFFSET: usize = 16 + 1;
 const QUEUE_OFFSET: usize = 16 + 56;
+const INODE_OFFSET: usize = 16 + 68;
 const ATTRIBUTES_OFFSET: usize = 16 + 72;
 const MAX_REPLY_LENGTH: usize = 512;
 /// From linux/inet_diag.h.
@@ -43,6 +44,14 @@ pub fn count_peer_unread_bytes(
         TCP_LISTEN => Err(ErrorKind::NotFound.into()),
         _ => Ok((&reply[QUEUE_OFFSET..]).get_u32_ne().into()),
     }
+}
+
+/// Whether the socket at `peer` is in this network namespace, and its program has not closed it. A
+/// closed one has no inode (`sock_orphan`).
+pub fn is_peer_open(local: SocketAddr, peer: SocketAddr) -> bool {
+    send_request(&encode_request(libc::IPPROTO_TCP, 0, [peer, local], 0)).is_ok_and(|reply| {
+        reply[STATE_OFFSET] != TCP_LISTEN && (&reply[INODE_OFFSET..]).get_u32_ne() != 0
+    })
 }
 
 /// The receive queue of a UDP socket, which all of its senders share.

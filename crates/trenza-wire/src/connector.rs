@@ -104,6 +104,12 @@ pub struct Announcement {
     /// that open, so only the end of the process closes it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub liveness_port: Option<u16>,
+    /// The earlier processes for which it answers a [`Request::Outcome`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stopped_instances: Vec<InstanceId>,
+    /// Whether it is about to become one of its successor's `stopped_instances`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stopping: bool,
 }
 
 /// A stream between a vehicle and a gateway.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use trenza::resumable::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, StreamError};
+use trenza::resumable::{CODE_PEER_GONE, CODE_PEER_UNREACHABLE, ResumableId, StreamError};
 use trenza::{ReadError, ReadExactError, RecvStream, SendStream, WriteError};
 
 pub use self::control::ControlStream;
@@ -38,7 +38,13 @@ const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 #[serde(rename_all = "snake_case", tag = "type")]
 pub enum Request {
     /// The stream carries one TCP connection.
-    Tcp { service: Name, class: ClassName },
+    Tcp {
+        service: Name,
+        class: ClassName,
+        /// Whether the agent knows [`Refusal::ServiceNotConnected`].
+        #[serde(default)]
+        can_restart: bool,
+    },
     /// The stream carries the datagrams of one UDP source.
     Udp(UdpRequest),
     /// The stream asks a connector of the service for a session of resumable streams.
@@ -55,6 +61,14 @@ pub enum Request {
         service: Name,
         class: ClassName,
         instance: InstanceId,
+    },
+    /// Asks the successor of `instance` about `stream`. The answer is [`Refusal::ConnectorStopped`] if
+    /// no service has got a byte of it, and [`Refusal::ConnectorGone`] if nobody knows.
+    Outcome {
+        service: Name,
+        class: ClassName,
+        instance: InstanceId,
+        stream: ResumableId,
     },
     /// The stream is a [`ControlStream`]. Forwards that share a connection each open their own.
     Control { class: ClassName },
@@ -74,16 +88,31 @@ impl Request {
     /// The service that the request is for, and the class of its forward.
     pub fn get_target(&self) -> Option<(&Name, ClassName)> {
         match self {
-            Self::Tcp { service, class }
+            Self::Tcp { service, class, .. }
             | Self::Udp(UdpRequest { service, class, .. })
             | Self::Session { service, class, .. }
+            | Self::Outcome { service, class, .. }
             | Self::Attach { service, class, .. } => Some((service, *class)),
             _ => None,
         }
     }
 
     pub fn is_resumable(&self) -> bool {
-        matches!(self, Self::Session { .. } | Self::Attach { .. })
+        matches!(
+            self,
+            Self::Session { .. } | Self::Attach { .. } | Self::Outcome { .. }
+        )
+    }
+
+    /// Whether its agent leaves a gateway only for [`Refusal::ServiceUnreachable`].
+    pub fn lacks_restarts(&self) -> bool {
+        matches!(
+            self,
+            Self::Tcp {
+                can_restart: false,
+                ..
+            }
+        )
     }
 }
 
@@ -130,7 +159,7 @@ pub struct ResumePoint {
 }
 
 /// Why a gateway or connector refuses a stream. The discriminant is the QUIC application error code.
-#[derive(Clone, Copy, Debug, strum::FromRepr, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, strum::FromRepr, thiserror::Error)]
 #[repr(u64)]
 pub enum Refusal {
     #[error("the gateway does not understand the request")]
@@ -145,6 +174,11 @@ pub enum Refusal {
     NoConnector = 6,
     #[error("the connector does not accept the vehicle's certificate")]
     Unauthorized = 7,
+    /// Unlike [`Self::ServiceUnreachable`], it never follows a connection to the service.
+    #[error("the gateway or connector cannot connect to the service")]
+    ServiceNotConnected = 9,
+    #[error("the connector has stopped before the service got a byte")]
+    ConnectorStopped = 10,
     #[error("the connector that had the stream has ended")]
     ConnectorGone = CODE_PEER_GONE,
     #[error("the gateway cannot reach the connector")]
@@ -152,6 +186,29 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// Each of these proves that no service has got a byte of the stream.
+    pub const UNDELIVERED: [Self; 3] = [
+        Self::UnknownService,
+        Self::ServiceNotConnected,
+        Self::ConnectorStopped,
+    ];
+
+    /// Makes `error` say that its stream has had no connection to the service.
+    pub fn mark_unconnected(mut error: anyhow::Error) -> anyhow::Error {
+        if let Some(refusal @ Self::ServiceUnreachable) = error.downcast_mut() {
+            *refusal = Self::ServiceNotConnected;
+        }
+        error
+    }
+
+    /// The code for a request that [lacks restarts](Request::lacks_restarts), if `lacks_restarts` holds.
+    pub fn adapt_code(self, lacks_restarts: bool) -> Self {
+        match self {
+            Self::ServiceNotConnected if lacks_restarts => Self::ServiceUnreachable,
+            _ => self,
+        }
+    }
+
     /// Replaces a stream error that carries a refusal's code with that refusal.
     pub fn decode(error: anyhow::Error) -> anyhow::Error {
         Self::find(&error).map_or(error, anyhow::Error::new)

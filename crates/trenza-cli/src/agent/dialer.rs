@@ -144,8 +144,9 @@ impl Dialer {
 
     /// Moves to another gateway if `error`, from a stream on `lease`, is a refusal of the service.
     pub fn check_for_refusal(&self, lease: &Lease, error: &anyhow::Error) {
-        if let Some(Refusal::UnknownService | Refusal::ServiceUnreachable) =
-            find_error_code(error).and_then(Refusal::from_repr)
+        if let Some(
+            Refusal::UnknownService | Refusal::ServiceUnreachable | Refusal::ServiceNotConnected,
+        ) = find_error_code(error).and_then(Refusal::from_repr)
         {
             self.report_refusal(Some(lease.connection.id()));
         }

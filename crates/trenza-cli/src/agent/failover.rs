@@ -33,6 +33,7 @@ pub struct Failover {
 
 /// The process is watched while this exists.
 pub struct InstanceWatch {
+    pub instance: InstanceId,
     /// The sessions in which streams have been opened since the latest failure.
     sessions: Arc<Mutex<HashSet<SessionId>>>,
     _task: AbortOnDropHandle<()>,
@@ -78,7 +79,11 @@ impl Failover {
             let sessions = Arc::default();
             let task = WatchTask::new(Arc::clone(self), instance, Arc::clone(&sessions));
             let _task = AbortOnDropHandle::new(tokio::spawn(task.run()));
-            Arc::new(InstanceWatch { sessions, _task })
+            Arc::new(InstanceWatch {
+                instance,
+                sessions,
+                _task,
+            })
         });
         watches.insert(instance, Arc::downgrade(&watch));
         watch.sessions.lock().unwrap().extend(session);

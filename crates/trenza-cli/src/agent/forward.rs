@@ -2,6 +2,7 @@
 
 mod drain;
 mod feed;
+mod message;
 mod resumable;
 mod service_state;
 mod tcp;
@@ -24,6 +25,7 @@ use trenza_wire::status::ForwardStatus;
 
 pub use self::feed::FeedSample;
 use self::feed::FeedState;
+use self::message::MessageQueue;
 use self::service_state::ServiceStates;
 use super::dialer::Dialer;
 use super::failover::Failover;
@@ -42,6 +44,9 @@ pub struct Forward {
     shutdown: CancellationToken,
     /// The TCP connections on plain streams.
     plain_streams: TaskTracker,
+    /// Held by the oldest TCP connection that waits for a link.
+    coverage_lock: tokio::sync::Mutex<()>,
+    messages: MessageQueue,
     counters: Arc<TrafficCounters>,
     feed: Mutex<FeedState>,
     service_states: ServiceStates,
@@ -69,6 +74,8 @@ impl Forward {
                 failover,
                 shutdown: CancellationToken::new(),
                 plain_streams: TaskTracker::new(),
+                coverage_lock: tokio::sync::Mutex::default(),
+                messages: MessageQueue::default(),
                 counters: Arc::default(),
                 feed: Mutex::default(),
                 service_states: ServiceStates::default(),

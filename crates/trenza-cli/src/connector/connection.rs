@@ -74,6 +74,15 @@ async fn serve_stream(
         stream.refuse(Refusal::ConnectorUnreachable);
         return Ok(());
     }
+    if let Request::Outcome {
+        instance,
+        stream: id,
+        ..
+    } = request
+    {
+        stream.refuse(context.stop_records.find_outcome(instance, id));
+        return Ok(());
+    }
     if request.is_resumable() {
         return accept_pipe(&context, service, origin, &credential, stream).await;
     }
@@ -99,7 +108,7 @@ async fn serve_stream(
         result = Box::pin(serve) => result,
     };
     if let Some(refusal) = find_refusal(&result) {
-        stream.refuse(refusal);
+        stream.refuse(refusal.adapt_code(request.lacks_restarts()));
     }
     result.with_context(|| format!("vehicle {}", origin.vehicle.name))
 }
@@ -129,6 +138,8 @@ async fn announce_services(
                 .filter(|_| !is_draining)
                 .collect(),
             liveness_port: context.liveness_port,
+            stopped_instances: context.stop_records.list_instances(),
+            is_stopping: is_draining,
         };
         if previous.as_ref() != Some(&announcement) {
             write_message(&mut stream.send, previous.insert(announcement)).await?;
@@ -160,6 +171,9 @@ async fn accept_pipe(
         Accepted::Attachment { id } => {
             drop(credential.authorize_session(Some(id.session)));
             context.waiting_streams.start_stream(context, id);
+        }
+        Accepted::Stream { mut sender, .. } if context.stop_records.is_stopped() => {
+            sender.reset(Refusal::ConnectorStopped as u64);
         }
         Accepted::Stream {
             id,

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use tokio::sync::oneshot;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::{debug, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
@@ -22,7 +23,7 @@ use trenza_wire::upload::Manifest;
 use super::Node;
 use super::connectors::UdpFlowRoutes;
 use super::fleet::VehicleLimits;
-use crate::config::{ClassName, Name};
+use crate::config::{ClassName, Name, Protocol};
 
 /// How soon after a pause of this process a standby connection's vehicle is asked to confirm it.
 const STANDBY_CONFIRMATION_INTERVAL: Duration = Duration::from_secs(1);
@@ -118,7 +119,9 @@ async fn send_announcement(connection: &Connection) {
 
 impl Session {
     async fn serve_stream(self: Arc<Self>, mut stream: Stream) {
-        let result = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await {
+        let request = read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await;
+        let lacks_restarts = request.as_ref().is_ok_and(Request::lacks_restarts);
+        let result = match request {
             Ok(Request::Upload(manifest)) => {
                 self.apply_class(&mut stream, ClassName::Bulk);
                 return Box::pin(self.serve_upload(manifest, stream)).await;
@@ -148,7 +151,7 @@ impl Session {
         match error.downcast_ref::<Refusal>() {
             Some(refusal) => {
                 warn!(vehicle, error = description, "stream refused");
-                stream.refuse(*refusal);
+                stream.refuse(refusal.adapt_code(lacks_restarts));
             }
             None => debug!(vehicle, error = description, "stream aborted"),
         }
@@ -253,7 +256,7 @@ impl Session {
             return Box::pin(self.relay_to_connector(request, &origin, id, stream)).await;
         }
         match &*request {
-            Request::Tcp { .. } => self.plain_streams.serve_tcp(name, &origin, stream).await,
+            Request::Tcp { .. } => self.serve_tcp(name, &origin, stream).await,
             // Boxed to keep the task of a TCP connection small.
             Request::Udp(request) => {
                 if !is_open_here {
@@ -262,7 +265,7 @@ impl Session {
                 }
                 Box::pin(self.plain_streams.serve_udp(request, &origin, id, stream)).await
             }
-            Request::Attach { .. } => {
+            Request::Attach { .. } | Request::Outcome { .. } => {
                 Err(anyhow!("service \"{name}\"").context(Refusal::ConnectorUnreachable))
             }
             // This answer is routine: it tells the agent to use plain streams.
@@ -275,6 +278,30 @@ impl Session {
                 }
                 Ok(())
             }
+        }
+    }
+
+    /// A stream that has no connection yet when the gateway stops is refused, so its agent keeps it.
+    async fn serve_tcp(&self, name: &Name, origin: &Origin, stream: &mut Stream) -> Result<()> {
+        let service = self.node.services.find(name, Protocol::Tcp)?;
+        let (sender, connected) = oneshot::channel::<()>();
+        let mut is_stopping = self.node.is_stopping.subscribe();
+        // Boxed so that the task of an idle connection keeps no room for it.
+        let wait_for_stop = async move {
+            Box::pin(async move {
+                tokio::select! {
+                    biased;
+                    _ = connected => false,
+                    result = is_stopping.wait_for(|each| *each) => result.is_ok(),
+                }
+            })
+            .await
+        };
+        let (send, receive) = (&mut stream.send, &mut stream.receive);
+        tokio::select! {
+            biased;
+            true = wait_for_stop => Err(anyhow!("the gateway is stopping").context(Refusal::ServiceNotConnected)),
+            result = service.relay_observed_tcp(origin, send, receive, |_| drop(sender)) => result,
         }
     }
 

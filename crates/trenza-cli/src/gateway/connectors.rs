@@ -243,7 +243,7 @@ impl ConnectorServices {
     fn find_target(&self, request: &Request) -> Option<(Arc<ConnectorService>, ClassName)> {
         let (name, class) = request.get_target()?;
         let service = match request {
-            Request::Attach { .. } => self.find_current_or_removed(name),
+            Request::Attach { .. } | Request::Outcome { .. } => self.find_current_or_removed(name),
             _ => self.find_service(name),
         };
         Some((service?, class))
@@ -266,6 +266,7 @@ impl ConnectorServices {
             let mut may_wait = service.names.iter().any(|name| name.is_starting());
             let result = match header.request {
                 Request::Attach { instance, .. } => service.find_instance(instance),
+                Request::Outcome { instance, .. } => service.find_successor(instance),
                 Request::Session {
                     index: Some(index), ..
                 } => {

@@ -8,6 +8,7 @@ mod failover;
 mod forwarding;
 mod gateway_faults;
 mod limits;
+mod messages;
 mod migration;
 mod outages;
 mod programs;

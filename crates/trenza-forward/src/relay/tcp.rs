@@ -5,6 +5,7 @@
 
 mod inbound;
 mod input_check;
+mod input_copy;
 mod outbound;
 mod snapshot;
 mod socket;
@@ -34,6 +35,7 @@ use trenza_wire::backoff::Backoff;
 use trenza_wire::protocol::find_error_code;
 
 use self::inbound::Inbound;
+pub use self::input_copy::ReadAheadBudget;
 use self::outbound::State;
 pub use self::snapshot::TcpSnapshot;
 use self::socket::Directions;
@@ -216,7 +218,7 @@ async fn copy_to_stream(socket: &ProgramSocket, send: &mut impl ByteSender) -> R
             // The stream is not finished yet, so this reports only its failure.
             result = send.finished() => return result.and(Err(anyhow!("stream ended early"))),
         }
-        let length = match has_backlog {
+        let length = match has_backlog && !socket.has_pending_input() {
             true => poll_fn(|context| poll_transfer_backlog(context, socket, send)).await?,
             false => transfer_message(socket, send).await?,
         };
@@ -226,6 +228,7 @@ async fn copy_to_stream(socket: &ProgramSocket, send: &mut impl ByteSender) -> R
             None => continue,
         }
         socket.record_output();
+        socket.limit_input_copy(send);
         has_backlog = length >= Some(MESSAGE_LENGTH);
     }
     // Boxed so that the task of an idle connection keeps no room for it.
@@ -310,11 +313,16 @@ fn report_backlog(socket: &ProgramSocket, send: &impl ByteSender) -> u64 {
 }
 
 fn read_message(socket: &ProgramSocket) -> Option<Vec<u8>> {
+    let pending =
+        socket.update(|each| each.input_copy.as_mut()?.take_pending_bytes(MESSAGE_LENGTH));
+    if pending.is_some() {
+        return pending;
+    }
     let mut buffer = [0; MESSAGE_LENGTH];
     // A short read does not show that the socket is drained: Linux also stops at an urgent byte.
     match socket.stream.try_read(&mut buffer) {
         Ok(length) => {
-            socket.update(|each| each.read_length += length as u64);
+            socket.update(|each| each.record_input(&buffer[..length]));
             return Some(buffer[..length].to_vec());
         }
         Err(error) if error.kind() == ErrorKind::WouldBlock => {}
@@ -330,6 +338,9 @@ fn poll_transfer_backlog(
     socket: &ProgramSocket,
     send: &mut impl ByteSender,
 ) -> Poll<Result<Option<usize>>> {
+    if socket.has_pending_input() {
+        return Poll::Ready(Ok(None));
+    }
     let mut storage = [MaybeUninit::uninit(); CHUNK_LENGTH];
     let mut chunk = ReadBuf::uninit(&mut storage);
     let length = match socket.stream.poll_peek(context, &mut chunk) {
@@ -347,10 +358,10 @@ fn poll_transfer_backlog(
         }
         _ => return Poll::Ready(Ok(None)),
     };
+    socket.update(|each| each.record_input(&chunk.filled()[..length]));
     // With MSG_TRUNC, TCP discards the bytes instead of copying them (tcp(7)).
     let discarded_length =
         SockRef::from(&socket.stream).recv_with_flags(&mut storage[..length], libc::MSG_TRUNC)?;
-    socket.update(|each| each.read_length += discarded_length as u64);
     Poll::Ready(match discarded_length == length {
         true => Ok(Some(length)),
         false => Err(anyhow!(

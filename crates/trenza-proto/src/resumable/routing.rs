@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::attachment::{Attachment, find_primary};
 use super::route_check::RouteCheck;
-use super::{Pipes, RouteId, Routes};
+use super::{Pipes, RouteId, Routes, StreamError};
 use crate::Instant;
 
 /// The wait after a pipe could not be opened, or ended before the peer answered on it.
@@ -46,6 +46,10 @@ pub(super) struct Router {
     pub prefix: Bytes,
     pub open_time: Instant,
     pub exposure: Exposure,
+    /// Whether the application decides what follows when no relay reaches the peer.
+    pub defers_failure: bool,
+    /// The error that waits for that decision.
+    pub deferred_error: Option<StreamError>,
     pub max_retry_delay: Duration,
     /// `None` once the stream is ending.
     pub check: Option<RouteCheck>,
@@ -80,6 +84,8 @@ impl Router {
             prefix,
             open_time,
             exposure: Exposure::MayBeSeen,
+            defers_failure: false,
+            deferred_error: None,
             max_retry_delay: MAX_RETRY_DELAY,
             check: None,
             avoided_route: None,

@@ -29,6 +29,18 @@ pub struct SessionSnapshot {
     pub(super) used_numbers: Vec<Range<u64>>,
 }
 
+impl SessionSnapshot {
+    /// The session's identity.
+    pub fn id(&self) -> SessionId {
+        self.id
+    }
+
+    /// The numbers with which streams have been accepted or rejected.
+    pub fn used_numbers(&self) -> &[Range<u64>] {
+        &self.used_numbers
+    }
+}
+
 /// The accepting end of one stream.
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct StreamSnapshot {

@@ -217,6 +217,7 @@ impl State {
         if confirmed_pause_end.is_some()
             || self.stream.poll_finished().is_ready()
             || self.stream.needs_session()
+            || self.stream.needs_decision()
         {
             self.end_waiters.drain(..).for_each(Waker::wake);
         }

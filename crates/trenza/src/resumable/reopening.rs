@@ -35,6 +35,26 @@ impl Reopener {
         client.invalidate_session(id.await.session);
     }
 
+    /// Waits until no gateway reaches the accepting process, which would otherwise fail the stream.
+    /// From the first poll on, only [`decide_failure`](Self::decide_failure) does that. Cancel-safe.
+    pub async fn wait_until_unreachable(&self) {
+        poll_fn(|context| {
+            let mut state = self.0.lock();
+            state.stream.defer_failures();
+            if state.stream.needs_decision() {
+                return Poll::Ready(());
+            }
+            state.add_end_waiter(context.waker());
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Fails an [unreachable](Self::wait_until_unreachable) stream, unless `keeps_waiting`.
+    pub fn decide_failure(&self, keeps_waiting: bool) {
+        (self.0).update(|stream, _| stream.decide_failure(keeps_waiting));
+    }
+
     /// Continues the stream from its first byte in `session`, unless it has been reset meanwhile.
     /// Returns its new identity.
     pub fn reopen_stream(&self, session: &Session, prefix: Bytes) -> ResumableId {

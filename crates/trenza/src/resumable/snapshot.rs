@@ -62,6 +62,12 @@ impl StreamHandle {
         stream.has_received_fin() || stream.read_offset() < stream.received_offset()
     }
 
+    /// Resets a stream of bytes of which none has been read. Returns the code with which this end has
+    /// reset the stream, now or earlier.
+    pub fn reset_if_unread(&self, code: u64) -> Option<u64> {
+        self.0.update(|stream, _| stream.reset_if_unread(code))
+    }
+
     /// Records the stream for [`Acceptor::restore_stream`].
     pub fn take_snapshot(&self) -> SavedStream {
         let mut state = self.0.lock();

@@ -138,6 +138,20 @@ impl FeedFlow<'_> {
         });
     }
 
+    /// The flow's stream has ended in `error`, and its message waits for another one.
+    pub fn record_failed_attempt(&self, error: &anyhow::Error) {
+        self.forward.update_feed(|feed| {
+            let Some(flow) = feed.flows.get_mut(&self.id) else {
+                return;
+            };
+            let (now, open_time) = (Instant::now(), flow.open_time.take());
+            let refusal = Refusal::find(error).unwrap_or(Refusal::ConnectorGone);
+            let lifetime = now - open_time.unwrap_or(now);
+            flow.connection = None;
+            (feed.progress).record_failure(now, FailureCause::Refused(refusal), lifetime);
+        });
+    }
+
     pub fn record_result(&self, result: &anyhow::Result<()>) {
         self.forward.update_feed(|feed| {
             let Some(flow) = feed.flows.get_mut(&self.id) else {

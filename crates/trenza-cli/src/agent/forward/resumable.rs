@@ -3,25 +3,30 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::FutureExt;
 use tokio::time::timeout;
 use trenza::resumable::{
-    Client, ClientConfig, Receiver, Reopener, Sender, Session, SessionError, StreamKind,
+    Client, ClientConfig, Receiver, Rejection, Reopener, Sender, Session, SessionError,
+    StreamError, StreamKind,
 };
-use trenza_forward::relay::tcp::ProgramSocket;
+use trenza_forward::relay::tcp::{MESSAGE_TIMEOUT, ProgramSocket};
 use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
 use trenza_wire::status::SessionState;
 
 use super::Forward;
 use super::feed::FeedFlow;
+use super::message::{Exposure, Failure};
 use super::tcp::{relay_socket, repeat_search};
 use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer, wait_for_announcement};
 use crate::agent::failover::InstanceWatch;
 use crate::config::ForwardConfig;
 
 pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
+/// The credit of a resumable stream that its connector has not read yet.
+const INITIAL_WINDOW: u64 = 64 << 10;
 
 /// Starts asking each of the dialer's gateways for a session with the forward's service.
 pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
@@ -79,22 +84,37 @@ impl Forward {
         session: &Session,
         socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
-    ) -> Result<()> {
-        let (mut sender, mut receiver, watch) =
+    ) -> Result<(), Failure> {
+        let (mut sender, mut receiver, mut watch) =
             self.open_resumable_stream(session, StreamKind::Bytes)?;
         let reopener = Reopener::new(&sender);
-        tokio::select! {
+        socket.keep_input(INITIAL_WINDOW);
+        let error = tokio::select! {
             biased;
-            result = relay_socket(socket, &mut sender, &mut receiver, feed_flow) => result,
-            Err(error) = self.follow_sessions(&reopener, socket, watch) => {
+            result = relay_socket(socket, &mut sender, &mut receiver, feed_flow) => match result {
+                Ok(()) => return Ok(()),
+                Err(error) => error,
+            },
+            Err(error) = self.follow_sessions(&reopener, socket, &mut watch) => {
                 sender.reset(0);
-                Err(error)
+                return Err(Failure::unsent(error));
             }
-            () = self.shutdown.cancelled() => {
-                sender.reset(0);
-                bail!(SHUTDOWN_REASON)
+            // A gateway's refusal of one attachment says nothing about the others.
+            () = self.outlast_silence(&reopener, socket) => {
+                let error = receiver.failed().now_or_never().unwrap_or(StreamError::PeerGone);
+                let (error, exposure) = (error.into(), Exposure::Unknown);
+                return Err(Failure { error, exposure });
             }
-        }
+            () = self.shutdown.cancelled() => anyhow!(SHUTDOWN_REASON),
+        };
+        sender.reset(0);
+        Err(match error.downcast_ref() {
+            Some(StreamError::PeerGone | StreamError::Rejected(Rejection::UnknownSession)) => {
+                let exposure = Exposure::Recorded(watch.instance, sender.id());
+                Failure { error, exposure }
+            }
+            _ => error.into(),
+        })
     }
 
     /// Reopens a stream whose connector has ended without seeing it, as during an outage of the vehicle.
@@ -102,17 +122,34 @@ impl Forward {
         &self,
         reopener: &Reopener,
         socket: &ProgramSocket,
-        mut watch: Arc<InstanceWatch>,
+        watch: &mut Arc<InstanceWatch>,
     ) -> Result<Infallible> {
         loop {
             reopener.wait_for_session_end(&self.client).await;
-            drop(watch);
             // Boxed so that the task of an idle connection keeps no room for it.
             let session = Box::pin(repeat_search(socket, || self.find_session())).await?;
             let session = session.context("the service is no longer behind a connector")?;
             let (instance, prefix) = self.encode_attach_prefix(&session)?;
             let id = reopener.reopen_stream(&session, prefix.into());
-            watch = self.failover.watch_instance(instance, Some(id.session));
+            *watch = self.failover.watch_instance(instance, Some(id.session));
+        }
+    }
+
+    /// Keeps a message with a connector that no gateway reaches, since only that process knows whether
+    /// it has delivered it. Returns once it has failed the stream, which for an open client is at once.
+    async fn outlast_silence(&self, reopener: &Reopener, socket: &ProgramSocket) {
+        let mut deadline = None;
+        loop {
+            reopener.wait_until_unreachable().await;
+            let now = Instant::now();
+            let keeps_waiting = now < *deadline.get_or_insert(now + MESSAGE_TIMEOUT)
+                && !socket.is_message_answered()
+                // Boxed so that the task of an idle connection keeps no room for it.
+                && Box::pin(socket.check_for_message(&self.messages.read_ahead)).await;
+            reopener.decide_failure(keeps_waiting);
+            if !keeps_waiting {
+                return;
+            }
         }
     }
 

@@ -1,10 +1,13 @@
 //! The connections of a `tcp_listen` forward, from their accept until they have a stream.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
+use futures_util::FutureExt;
 use tokio::net::TcpListener;
+use tokio::time::sleep;
+use trenza::Connection;
 use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
 use trenza_forward::relay::tcp::{ClientTable, MESSAGE_TIMEOUT, ProgramSocket, relay};
@@ -14,7 +17,12 @@ use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request, Stream};
 use super::Forward;
 use super::drain::close_listener;
 use super::feed::FeedFlow;
+use super::message::Failure;
 use crate::agent::dialer::ACQUIRE_TIMEOUT;
+
+/// A gateway's initial receive window for a stream, which grows only once a service reads.
+const PLAIN_STREAM_WINDOW: u64 = 512 << 10;
+const COVERAGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Forward {
     pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
@@ -43,7 +51,23 @@ impl Forward {
     }
 
     async fn relay_tcp(&self, socket: &Arc<ProgramSocket>, feed_flow: &FeedFlow<'_>) -> Result<()> {
+        let Err(failure) = self.relay_on_stream(socket, feed_flow).await else {
+            return Ok(());
+        };
+        // Boxed so that the task of an idle connection keeps no room for it.
+        Box::pin(self.repeat_message(socket, feed_flow, failure, || {
+            self.relay_on_stream(socket, feed_flow)
+        }))
+        .await
+    }
+
+    async fn relay_on_stream(
+        &self,
+        socket: &Arc<ProgramSocket>,
+        feed_flow: &FeedFlow<'_>,
+    ) -> Result<(), Failure> {
         // Boxed so that the task of an idle connection does not keep room for these futures.
+        Box::pin(self.run_until_abort(socket, self.wait_for_coverage())).await?;
         if let Some(session) = Box::pin(self.wait_for_route(socket, || self.find_session())).await?
         {
             feed_flow.record_stream(None);
@@ -52,20 +76,41 @@ impl Forward {
         let request = Request::Tcp {
             service: self.config.service.clone(),
             class: self.config.class,
+            can_restart: true,
         };
         let acquire_lease = || self.dialer.acquire_direct(|| socket.has_complete_message());
         let lease = Box::pin(self.wait_for_route(socket, acquire_lease)).await?;
-        let mut stream = Box::pin(Stream::open(&lease.connection, &request)).await?;
+        socket.keep_input(PLAIN_STREAM_WINDOW);
+        let open = Box::pin(Stream::open(&lease.connection, &request));
+        let mut stream = open.await.map_err(Failure::unsent)?;
         feed_flow.record_stream(Some(&lease.connection));
         let _token = self.plain_streams.token();
         let relay = relay_socket(socket, &mut stream.send, &mut stream.receive, feed_flow);
         let Some(result) = self.shutdown.run_until_cancelled(relay).await else {
             // A reset is repeated until it is acknowledged, unlike the close of the connection.
             stream.abort(0);
-            Box::pin(lease.connection.ping_peer()).await?;
-            bail!(AGENT_STOP_REASON);
+            let _ = Box::pin(lease.connection.ping_peer()).await;
+            return Err(anyhow!(AGENT_STOP_REASON).into());
         };
-        result.inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
+        Ok(result.inspect_err(|error| self.dialer.check_for_refusal(&lease, error))?)
+    }
+
+    /// Opens no stream into an outage. If its gateway or connector ended meanwhile, nobody could tell
+    /// whether the stream had arrived.
+    async fn wait_for_coverage(&self) {
+        let is_stalled = || {
+            let primary = self.dialer.watch_connection().borrow().clone();
+            let standby = (self.client.has_session())
+                .then(|| self.dialer.endpoint.standby().now_or_never()?.ok());
+            let is_stalled = |each: &Connection| each.is_stalled() && each.close_reason().is_none();
+            primary.is_some_and(|each| is_stalled(&each))
+                && standby.flatten().is_none_or(|each| each.is_stalled())
+        };
+        // The lock keeps the connections in order, and lets only one of them poll.
+        let _guard = self.coverage_lock.lock().await;
+        while is_stalled() {
+            sleep(COVERAGE_CHECK_INTERVAL).await;
+        }
     }
 
     /// Like [`repeat_search`], but fails if the client aborts, so that its connection never reaches the service.
@@ -74,14 +119,24 @@ impl Forward {
         socket: &ProgramSocket,
         find_route: impl Fn() -> F,
     ) -> Result<T> {
-        let route = tokio::select! {
-            biased;
-            result = repeat_search(socket, find_route) => result?,
-            error = socket.wait_for_abort() => return Err(error.into()),
-            () = self.shutdown.cancelled() => bail!(AGENT_STOP_REASON),
-        };
+        let route = self.run_until_abort(socket, repeat_search(socket, find_route));
+        let route = route.await??;
         socket.check_for_abort().await?;
         Ok(route)
+    }
+
+    /// Fails if the client aborts or the agent stops before `future` is complete.
+    pub(super) async fn run_until_abort<T>(
+        &self,
+        socket: &ProgramSocket,
+        future: impl Future<Output = T>,
+    ) -> Result<T> {
+        tokio::select! {
+            biased;
+            output = future => Ok(output),
+            error = socket.wait_for_abort() => Err(error.into()),
+            () = self.shutdown.cancelled() => bail!(AGENT_STOP_REASON),
+        }
     }
 }
 

@@ -87,6 +87,18 @@ impl Connector {
         })
     }
 
+    pub fn has_stop_record(&self, instance: InstanceId) -> bool {
+        self.inspect_state(|state| {
+            (state.announcement.as_ref())
+                .is_some_and(|each| each.stopped_instances.contains(&instance))
+        })
+    }
+
+    /// Whether `instance`, or a process that has had its record, has stopped without a successor so far.
+    pub fn awaits_stop_record(&self, instance: InstanceId) -> bool {
+        self.inspect_state(|state| state.recorded_instances.contains(&instance))
+    }
+
     /// `failover_timeout` is that of the service for which a vehicle asks.
     pub fn get_state(&self, instance: InstanceId, failover_timeout: Duration) -> ConnectorState {
         let remaining = failover_timeout.saturating_sub(self.monitor.get_silence());
@@ -96,7 +108,12 @@ impl Connector {
                 failover_in_ms: remaining.as_micros().div_ceil(1000) as u32,
             },
             true => ConnectorState::Answering,
-            false if state.ended_instances.contains(&instance) => ConnectorState::Ended,
+            false
+                if state.ended_instances.contains(&instance)
+                    || state.recorded_instances.contains(&instance) =>
+            {
+                ConnectorState::Ended
+            }
             false => ConnectorState::Unknown,
         })
     }

@@ -70,6 +70,8 @@ pub struct State {
     pub latest_instance: Option<InstanceId>,
     /// The processes that are known to have ended, newest first.
     pub ended_instances: VecDeque<InstanceId>,
+    /// The processes that have a stop record at this address, by the latest announcement.
+    pub recorded_instances: Vec<InstanceId>,
     pub last_error: Option<String>,
     /// By service, whether it accepts connections. They exist only during a diversion.
     pub probe_results: HashMap<String, Option<bool>>,
@@ -213,6 +215,8 @@ impl Monitor {
                     };
                 }
                 state.ended_instances.retain(|ended| *ended != instance);
+                state.recorded_instances = announcement.stopped_instances.clone();
+                (state.recorded_instances).extend(announcement.is_stopping.then_some(instance));
                 state.is_remote = is_remote;
                 let is_new = state.latest_instance.replace(instance).is_none();
                 (state.is_silent, state.is_port_closed) = (false, false);

@@ -111,6 +111,21 @@ impl ConnectorService {
         })
     }
 
+    /// The connector that has the stop record of `instance`. The error says whether one may still come.
+    pub fn find_successor(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
+        let connectors = self.list_current_and_previous();
+        let successor = connectors
+            .iter()
+            .find(|each| each.has_stop_record(instance));
+        let is_awaited = connectors
+            .iter()
+            .any(|each| each.awaits_stop_record(instance));
+        successor.cloned().ok_or(match self.get_state(instance) {
+            ConnectorState::Ended if !is_awaited => Refusal::ConnectorGone,
+            _ => Refusal::ConnectorUnreachable,
+        })
+    }
+
     pub fn create_report(&self, instance: InstanceId, is_answer: bool) -> ConnectorReport {
         let state = self.get_state(instance);
         let is_alternative = |connector: &Arc<Connector>| {

@@ -13,7 +13,7 @@ use crate::operations::{assert_read_reset, assert_successful_exit, generate_byte
 use crate::support::{PROGRAM, set_outages};
 
 /// Its link has an RTT of 300 ms, so many messages are in transit.
-fn start_distant_testbed(connector_count: usize) -> Testbed {
+pub fn create_distant_testbed(connector_count: usize) -> Testbed {
     let link = LinkSpec {
         name: "cellular",
         backup: false,
@@ -30,6 +30,11 @@ fn start_distant_testbed(connector_count: usize) -> Testbed {
     if connector_count > 0 {
         testbed.add_connectors(connector_count).unwrap();
     }
+    testbed
+}
+
+fn start_distant_testbed(connector_count: usize) -> Testbed {
+    let mut testbed = create_distant_testbed(connector_count);
     testbed.start().unwrap();
     testbed.connect(0, Service::Records).unwrap();
     testbed
@@ -46,7 +51,7 @@ fn receive_message(testbed: &Testbed) -> Vec<u8> {
     message
 }
 
-fn restart_node(node: &mut Node) {
+pub fn restart_node(node: &mut Node) {
     node.send_signal(Signal::TERM).unwrap();
     assert_successful_exit(node);
     node.start().unwrap();

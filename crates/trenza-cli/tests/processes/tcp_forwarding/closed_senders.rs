@@ -115,23 +115,6 @@ fn their_bytes_arrive_although_a_greeting_draws_a_reset() {
 }
 
 #[test]
-fn a_message_that_is_refused_is_counted() {
-    let mut testbed = create_clean_testbed(1, 1, 1);
-    let forward = add_extra_forward(&mut testbed);
-    testbed.start().unwrap();
-    set_outages(&mut testbed, &[0], &Direction::BOTH);
-    connect(forward).write_all(b"message").unwrap();
-    set_outages(&mut testbed, &[0], &[]);
-    let index = get_status(&testbed.agents[0])["forwards"]
-        .as_array()
-        .unwrap()
-        .len()
-        - 1;
-    let pointer = format!("/forwards/{index}/dropped_message_count");
-    wait_for_status(&testbed.agents[0], &pointer, 1);
-}
-
-#[test]
 fn a_complete_message_waits_for_a_gateway_for_longer_than_an_open_connection() {
     let mut testbed = start_testbed(false);
     set_outages(&mut testbed, &[0], &Direction::BOTH);
@@ -257,8 +240,7 @@ fn a_response_flows_while_a_half_closed_request_is_stalled() {
 }
 
 #[test]
-#[should_panic(expected = "the message was dropped")]
-fn known_issue_a_complete_message_waits_for_a_service_that_refuses() {
+fn a_complete_message_waits_for_a_service_that_refuses() {
     let mut testbed = create_clean_testbed(1, 1, 200);
     let forward = add_extra_forward(&mut testbed);
     let address = SocketAddr::from((testbed.ip(), 30001));

@@ -234,6 +234,11 @@ impl Outbound {
         }
     }
 
+    /// The program's bytes start again on another stream.
+    pub fn handle_restart(&mut self) {
+        self.is_delivered = false;
+    }
+
     pub fn handle_timeout(&mut self, now: Instant) {
         while self.get_timeout().is_some_and(|time| time <= now) {
             self.state = match self.state {

@@ -21,6 +21,7 @@ use trenza_linux::segment_filter::{block_segments, count_dropped_segments};
 
 use super::inbound::Inbound;
 use super::input_check::InputCheck;
+use super::input_copy::InputCopy;
 use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
 use super::syn_counter::{SegmentCounts, SynCounter};
 use crate::relay::TrafficCounters;
@@ -56,7 +57,16 @@ pub(super) struct Directions {
     pub unwritten_bytes: Vec<u8>,
     syn_counter: SynCounter,
     pub input_check: Option<Box<InputCheck>>,
+    pub input_copy: Option<Box<InputCopy>>,
     waker: Option<Waker>,
+}
+
+impl Directions {
+    /// The relay has taken `bytes` from the socket.
+    pub fn record_input(&mut self, bytes: &[u8]) {
+        self.read_length += bytes.len() as u64;
+        (self.input_copy.iter_mut()).for_each(|copy| copy.record_bytes(bytes));
+    }
 }
 
 impl ProgramSocket {
@@ -87,6 +97,7 @@ impl ProgramSocket {
                 unwritten_bytes: Vec::new(),
                 syn_counter: SynCounter::default(),
                 input_check,
+                input_copy: None,
                 waker: None,
             }),
         })

@@ -76,11 +76,16 @@ impl<P> Stream<P> {
     /// Client: fails the stream with `error` because no relay reaches its peer. That may only be
     /// paused, and must then learn of the failure.
     pub fn fail_unreachable(&mut self, error: StreamError) {
-        self.strand_message();
+        if self.send.is_finished() {
+            self.strand_message();
+        }
         if self.is_stranded() {
             return;
         }
-        self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE)));
+        match &mut self.router {
+            Some(router) if router.defers_failure => router.deferred_error = Some(error),
+            _ => self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE))),
+        }
         (self.router.iter_mut())
             .for_each(|router| router.max_retry_delay = UNREACHABLE_RETRY_DELAY);
     }

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::routing::{Exposure, Router};
-use crate::resumable::{Hedging, PipeError, Pipes, ResumableId};
+use crate::resumable::{
+    CODE_PEER_UNREACHABLE, Frame, Hedging, PipeError, Pipes, ResumableId, StreamError, StreamKind,
+};
 
 impl<P> Stream<P> {
     /// Client: lets a stream that has not ended an attachment yet wait for [`reopen`](Self::reopen)
@@ -32,11 +34,49 @@ impl<P> Stream<P> {
     pub fn reopen(&mut self, now: Instant, id: ResumableId, prefix: Bytes) -> bool {
         let needs_session = self.needs_session();
         if needs_session {
-            let router = Router::new(now, prefix, self.hedger.mode() != Hedging::Off);
+            let mut router = Router::new(now, prefix, self.hedger.mode() != Hedging::Off);
+            router.defers_failure = self.router.as_ref().is_some_and(|each| each.defers_failure);
             (self.id, self.router, self.unreachable_period) = (id, Some(Box::new(router)), None);
             self.allow_reopening();
         }
         needs_session
+    }
+
+    /// Client: when no relay reaches its peer, the stream asks [for a decision](Self::needs_decision)
+    /// instead of failing, and keeps trying meanwhile.
+    pub fn defer_failures(&mut self) {
+        (self.router.iter_mut()).for_each(|router| router.defers_failure = true);
+    }
+
+    /// Client: whether the stream waits for [`decide_failure`](Self::decide_failure).
+    pub fn needs_decision(&self) -> bool {
+        self.phase == Phase::Open
+            && (self.router.as_ref()).is_some_and(|router| router.deferred_error.is_some())
+    }
+
+    /// Client: applies the deferred failure, unless `keeps_waiting`. A stream that waits asks again
+    /// at each further refusal, and gives up its session if that process has not seen it.
+    pub fn decide_failure(&mut self, keeps_waiting: bool) {
+        let Some(router) = &mut self.router else {
+            return;
+        };
+        match router.deferred_error.take() {
+            Some(_) if keeps_waiting => self.strand_message(),
+            Some(error) => self.fail(error, Phase::Ending(Frame::Reset(CODE_PEER_UNREACHABLE))),
+            None => {}
+        }
+    }
+
+    /// Accepting end: resets a stream of bytes of which none has been read. Returns the code with which
+    /// this end has reset the stream, now or earlier.
+    pub fn reset_if_unread(&mut self, code: u64) -> Option<u64> {
+        if self.kind == StreamKind::Bytes && self.read_offset() == 0 {
+            self.reset(code);
+        }
+        match self.error {
+            Some(StreamError::LocallyReset(code)) => Some(code),
+            _ => None,
+        }
     }
 
     /// Closes an attachment that has ended in `error`. Only a refusal leaves the stream unseen.
@@ -69,7 +109,6 @@ impl<P> Stream<P> {
     pub(super) fn strand_message(&mut self) {
         if let Some(router) = &mut self.router
             && router.exposure == Exposure::Unseen
-            && self.send.is_finished()
         {
             router.exposure = Exposure::Stranded;
         }

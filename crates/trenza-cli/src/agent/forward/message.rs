@@ -1,0 +1,189 @@
+//! The messages of clients that may have closed, and so cannot be told of a failure
+//! (journal/messages-at-a-stop.md).
+//!
+//! Invariant: until [`MESSAGE_TIMEOUT`] has passed, the agent ends such a connection only if a service
+//! may have got some of it and its stream cannot continue. It starts one again only on proof that no
+//! service has got any of it, so no byte reaches two connections to a service.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::Result;
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep, timeout_at};
+use tracing::warn;
+use trenza::resumable::ResumableId;
+use trenza_forward::relay::tcp::{MESSAGE_TIMEOUT, ProgramSocket, ReadAheadBudget};
+use trenza_wire::backoff::Backoff;
+use trenza_wire::protocol::{InstanceId, Refusal, Request, Stream};
+
+use super::Forward;
+use super::feed::FeedFlow;
+
+/// What a forward reads to find the FINs behind its clients' backlogs.
+const MAX_READ_AHEAD_LENGTH: usize = 8 << 20;
+/// The longest delay between two attempts of the oldest message, and between two queries.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// The other messages follow the oldest once it has not been refused for this long. It exceeds a
+/// satellite's RTT.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The messages of one forward that wait for another attempt. Only the oldest is sent while the
+/// service refuses, so the cost of a refusing service does not grow with their number.
+pub(super) struct MessageQueue {
+    /// Its waiters are the queue. It holds the start of the latest attempt that was not refused.
+    turn: Mutex<Option<Instant>>,
+    pub read_ahead: ReadAheadBudget,
+}
+
+impl Default for MessageQueue {
+    fn default() -> Self {
+        Self {
+            turn: Mutex::default(),
+            read_ahead: ReadAheadBudget::new(MAX_READ_AHEAD_LENGTH),
+        }
+    }
+}
+
+/// How one stream of a connection has failed.
+pub(super) struct Failure {
+    pub error: anyhow::Error,
+    pub exposure: Exposure,
+}
+
+/// What a service may have got of a failed stream.
+pub(super) enum Exposure {
+    Nothing,
+    /// The connector's process has ended. Its successor knows, if the stop was planned.
+    Recorded(InstanceId, ResumableId),
+    Unknown,
+}
+
+impl Failure {
+    pub fn unsent(error: anyhow::Error) -> Self {
+        let exposure = Exposure::Nothing;
+        Self { error, exposure }
+    }
+}
+
+impl From<anyhow::Error> for Failure {
+    fn from(error: anyhow::Error) -> Self {
+        let exposure = match Refusal::find(&error) {
+            Some(refusal) if Refusal::UNDELIVERED.contains(&refusal) => Exposure::Nothing,
+            _ => Exposure::Unknown,
+        };
+        Self { error, exposure }
+    }
+}
+
+impl Forward {
+    /// Sends the message of `socket` again with `relay`, after each failure that proves it undelivered.
+    pub(super) async fn repeat_message<F: Future<Output = Result<(), Failure>>>(
+        &self,
+        socket: &ProgramSocket,
+        feed_flow: &FeedFlow<'_>,
+        mut failure: Failure,
+        relay: impl Fn() -> F,
+    ) -> Result<()> {
+        let deadline = Instant::now() + MESSAGE_TIMEOUT;
+        let (mut turn, mut backoff) = (None, Backoff::new(MAX_RETRY_DELAY));
+        let mut is_first_failure = true;
+        loop {
+            let Failure { error, exposure } = failure;
+            let prepare = async {
+                if matches!(exposure, Exposure::Unknown)
+                    || !socket.can_rewind()
+                    || !socket.check_for_message(&self.messages.read_ahead).await
+                {
+                    return false;
+                }
+                feed_flow.record_failed_attempt(&error);
+                if std::mem::take(&mut is_first_failure) {
+                    let service = self.config.service.as_str();
+                    let reason =
+                        Refusal::find(&error).map_or(error.to_string(), |each| each.to_string());
+                    warn!(
+                        service,
+                        reason, "keeping a message whose sender may have closed"
+                    );
+                }
+                self.prepare_attempt(socket, exposure, &mut turn, &mut backoff)
+                    .await
+            };
+            let is_due = self.run_until_abort(socket, timeout_at(deadline, prepare));
+            if is_due.await? != Ok(true) || Instant::now() >= deadline {
+                return Err(error);
+            }
+            let (start, mut attempt) = (Instant::now(), pin!(relay()));
+            let result = tokio::select! {
+                result = &mut attempt => Some(result),
+                () = sleep(REFUSAL_TIMEOUT) => None,
+            };
+            if !matches!(result, Some(Err(_)))
+                && let Some(mut success_time) = turn.take()
+            {
+                *success_time = Some(start);
+            }
+            let result = match result {
+                Some(result) => result,
+                None => attempt.await,
+            };
+            match result {
+                Ok(()) => return Ok(()),
+                Err(next) => failure = next,
+            }
+        }
+    }
+
+    /// Returns whether the message may be sent again, once that is due.
+    async fn prepare_attempt<'a>(
+        &'a self,
+        socket: &ProgramSocket,
+        exposure: Exposure,
+        turn: &mut Option<MutexGuard<'a, Option<Instant>>>,
+        backoff: &mut Backoff,
+    ) -> bool {
+        let failure_time = Instant::now();
+        if let Exposure::Recorded(instance, stream) = exposure {
+            turn.take();
+            if !self.query_outcome(instance, stream).await {
+                return false;
+            }
+        }
+        socket.rewind();
+        let success_time = match turn.take() {
+            Some(guard) => guard,
+            None => self.messages.turn.lock().await,
+        };
+        if *success_time < Some(failure_time) {
+            *turn = Some(success_time);
+            backoff.sleep().await;
+        }
+        true
+    }
+
+    /// Whether the stop record of `instance` proves `stream` undelivered. Waits for its successor.
+    async fn query_outcome(&self, instance: InstanceId, stream: ResumableId) -> bool {
+        let request = Request::Outcome {
+            service: self.config.service.clone(),
+            class: self.config.class,
+            instance,
+            stream,
+        };
+        let mut backoff = Backoff::new(MAX_RETRY_DELAY);
+        loop {
+            let query = async {
+                let lease = self.dialer.acquire().await?;
+                let mut stream = Stream::open(&lease.connection, &request).await?;
+                stream.send.set_class(self.config.class.into());
+                anyhow::Ok(stream.receive.read(&mut [0]).await?)
+            };
+            match query.await.err().as_ref().and_then(Refusal::find) {
+                Some(Refusal::ConnectorStopped) => return true,
+                None | Some(Refusal::ConnectorUnreachable | Refusal::SocketLimit) => {}
+                Some(_) => return false,
+            }
+            backoff.sleep().await;
+        }
+    }
+}
