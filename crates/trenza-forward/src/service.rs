@@ -220,7 +220,13 @@ impl Service {
         let report_overload = move |is_overloaded| monitor.set_overloaded(is_overloaded);
         let (name, priority) = (&origin.vehicle.name, origin.class.into());
         let has_message = || may_hold_message(receive, origin.class);
-        let connection = (self.dialer).connect_tcp(name, priority, report_overload, has_message);
+        let connection = (self.dialer).connect_tcp(
+            name,
+            receive.get_position(),
+            priority,
+            report_overload,
+            has_message,
+        );
         let (socket, slot) =
             (self.record_attempt(connection.await)).map_err(Refusal::mark_unconnected)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);

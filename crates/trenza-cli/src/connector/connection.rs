@@ -95,7 +95,7 @@ async fn serve_stream(
                     .await
             }
             _ if confirms_vehicle => {
-                let receive = &mut PlainReceiver::new(&mut stream.receive);
+                let receive = &mut PlainReceiver::new(&mut stream.receive, id);
                 let service = context.services.find(service, Protocol::Tcp)?;
                 service.relay_tcp(&origin, &mut stream.send, receive).await
             }

@@ -5,24 +5,25 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use trenza::{Connection, PauseGuard, RecvStream, StreamSink};
-use trenza_forward::relay::stream::ByteReceiver;
-use trenza_wire::connector::ConfirmationRequest;
+use trenza_forward::relay::stream::{ByteReceiver, StreamPosition};
+use trenza_wire::connector::{ConfirmationRequest, VehicleStreamId};
 use trenza_wire::protocol::Stream;
 
 /// Its pause guard waits for the vehicle's answer.
 pub struct PlainReceiver<'a> {
     receive: &'a mut RecvStream,
     guard: PauseGuard,
+    id: VehicleStreamId,
 }
 
 impl<'a> PlainReceiver<'a> {
-    pub fn new(receive: &'a mut RecvStream) -> Self {
+    pub fn new(receive: &'a mut RecvStream, id: VehicleStreamId) -> Self {
         let (connection, stream) = (receive.connection().clone(), receive.id().0);
         let guard = PauseGuard::for_relayed_stream(receive.connection(), move || {
             let connection = connection.clone();
             async move { (confirm_vehicle(&connection, stream).await).map_err(io::Error::other) }
         });
-        Self { receive, guard }
+        Self { receive, guard, id }
     }
 }
 
@@ -33,6 +34,11 @@ async fn confirm_vehicle(connection: &Connection, stream: u64) -> Result<()> {
 }
 
 impl ByteReceiver for PlainReceiver<'_> {
+    fn get_position(&self) -> StreamPosition {
+        let (scope, index) = (self.id.connection, self.id.stream);
+        StreamPosition { scope, index }
+    }
+
     fn read_with<R: Send>(
         &mut self,
         consume: impl FnOnce(&[u8]) -> R + Send,

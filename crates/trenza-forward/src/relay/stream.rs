@@ -15,8 +15,19 @@ pub trait ByteSender: Send + Sync {
     fn count_unacknowledged_bytes(&self) -> u64;
 }
 
+/// Orders the streams of one connection or session as their sender has opened them. A lost packet
+/// or a slower link changes the order of their arrival.
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
+pub struct StreamPosition {
+    /// Identifies the connection or session.
+    pub scope: u64,
+    pub index: u64,
+}
+
 /// The methods of [`RecvStream`] with the same names.
 pub trait ByteReceiver: Send + Sync {
+    fn get_position(&self) -> StreamPosition;
+
     fn read_with<R: Send>(
         &mut self,
         consume: impl FnOnce(&[u8]) -> R + Send,
@@ -88,6 +99,11 @@ impl ByteSender for SendStream {
 }
 
 impl ByteReceiver for RecvStream {
+    fn get_position(&self) -> StreamPosition {
+        let (scope, index) = (self.connection().id(), self.id().0);
+        StreamPosition { scope, index }
+    }
+
     async fn read_with<R: Send>(
         &mut self,
         consume: impl FnOnce(&[u8]) -> R + Send,
@@ -144,6 +160,12 @@ impl ByteSender for resumable::Sender {
 }
 
 impl ByteReceiver for resumable::Receiver {
+    fn get_position(&self) -> StreamPosition {
+        let id = self.id();
+        let (scope, index) = (u128::from_le_bytes(id.session.0) as u64, id.number);
+        StreamPosition { scope, index }
+    }
+
     async fn read_with<R: Send>(
         &mut self,
         consume: impl FnOnce(&[u8]) -> R + Send,

@@ -31,6 +31,7 @@ pub async fn wait_until_unreachable(
     };
     if socket.wait_for_first_segment().now_or_never().is_none() {
         slot.set_held(false);
+        slot.release_vehicle();
         socket.wait_for_first_segment().await;
     }
     // Boxed so that the task of an idle connection keeps no room for it.

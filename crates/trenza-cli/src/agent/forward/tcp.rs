@@ -8,6 +8,7 @@ use futures_util::FutureExt;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 use trenza::Connection;
+use trenza_forward::relay::open_order::{OpenOrder, OpenPosition};
 use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
 use trenza_forward::relay::tcp::{ClientTable, MESSAGE_TIMEOUT, ProgramSocket, relay};
@@ -27,13 +28,14 @@ const COVERAGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 impl Forward {
     pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
         let (budget, mut clients) = (PollBudget::default(), ClientTable::default());
+        let mut order = OpenOrder::default();
         let mut serve_client = |(stream, client)| {
             let socket = clients.add_socket(stream, client, &self.counters);
-            let forward = Arc::clone(&self);
+            let (forward, position) = (Arc::clone(&self), order.take_position());
             tokio::spawn(budget.limit_future(async move {
                 forward.counters.record_open();
                 let feed_flow = forward.track_tcp_flow(&socket.stream);
-                let result = forward.relay_tcp(&socket, &feed_flow).await;
+                let result = forward.relay_tcp(&socket, &feed_flow, position).await;
                 feed_flow.record_result(&result);
                 let result = result.map_err(Refusal::decode).inspect_err(|error| {
                     socket.report_dropped_message(forward.config.service.as_str(), error);
@@ -50,13 +52,21 @@ impl Forward {
         self.wait_for_messages(&clients).await;
     }
 
-    async fn relay_tcp(&self, socket: &Arc<ProgramSocket>, feed_flow: &FeedFlow<'_>) -> Result<()> {
-        let Err(failure) = self.relay_on_stream(socket, feed_flow).await else {
+    async fn relay_tcp(
+        &self,
+        socket: &Arc<ProgramSocket>,
+        feed_flow: &FeedFlow<'_>,
+        position: OpenPosition,
+    ) -> Result<()> {
+        let Err(failure) = self
+            .relay_on_stream(socket, feed_flow, Some(position))
+            .await
+        else {
             return Ok(());
         };
         // Boxed so that the task of an idle connection keeps no room for it.
         Box::pin(self.repeat_message(socket, feed_flow, failure, || {
-            self.relay_on_stream(socket, feed_flow)
+            self.relay_on_stream(socket, feed_flow, None)
         }))
         .await
     }
@@ -65,11 +75,13 @@ impl Forward {
         &self,
         socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
+        position: Option<OpenPosition>,
     ) -> Result<(), Failure> {
         // Boxed so that the task of an idle connection does not keep room for these futures.
         Box::pin(self.run_until_abort(socket, self.wait_for_coverage())).await?;
         if let Some(session) = Box::pin(self.wait_for_route(socket, || self.find_session())).await?
         {
+            Box::pin(socket.wait_for_turn(position)).await?;
             feed_flow.record_stream(None);
             return self.relay_resumable_tcp(&session, socket, feed_flow).await;
         }
@@ -80,6 +92,7 @@ impl Forward {
         };
         let acquire_lease = || self.dialer.acquire_direct(|| socket.has_complete_message());
         let lease = Box::pin(self.wait_for_route(socket, acquire_lease)).await?;
+        Box::pin(socket.wait_for_turn(position)).await?;
         socket.keep_input(PLAIN_STREAM_WINDOW);
         let open = Box::pin(Stream::open(&lease.connection, &request));
         let mut stream = open.await.map_err(Failure::unsent)?;
@@ -120,9 +133,7 @@ impl Forward {
         find_route: impl Fn() -> F,
     ) -> Result<T> {
         let route = self.run_until_abort(socket, repeat_search(socket, find_route));
-        let route = route.await??;
-        socket.check_for_abort().await?;
-        Ok(route)
+        route.await?
     }
 
     /// Fails if the client aborts or the agent stops before `future` is complete.

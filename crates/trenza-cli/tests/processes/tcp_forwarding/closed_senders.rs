@@ -4,6 +4,7 @@ use std::os::fd::AsRawFd;
 use std::process::Command;
 
 use trenza_emulator::Direction;
+use trenza_testbed::Node;
 
 use super::aborts::start_testbed;
 use super::*;
@@ -253,4 +254,84 @@ fn a_complete_message_waits_for_a_service_that_refuses() {
     (SockRef::from(&listener).set_read_timeout(Some(Duration::from_secs(10)))).unwrap();
     let (server, _) = retry_interrupted(|| listener.accept()).expect("the message was dropped");
     assert!(read_to_end(&server).ends_with(b"message"));
+}
+
+/// A long backlog lets the window of attempts grow, and the short accept queue drops some.
+#[test]
+fn a_long_backlog_reaches_a_stalled_service_in_order() {
+    for backlog in [1, 1024] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let forward = add_extra_forward(&mut testbed);
+        let listener = create_hung_service(&mut testbed, false);
+        testbed.start().unwrap();
+        let (node, pointer) = find_active_count(&testbed);
+        for index in 0..100u8 {
+            connect(forward).write_all(&[index]).unwrap();
+            wait_for_status(node, &pointer, u64::from(index) + 1);
+        }
+        assert_ordered_messages(&listener, backlog, 100);
+    }
+}
+
+/// The service stalls first, because the order of concurrent handshakes is not promised.
+#[test]
+fn messages_that_wait_for_a_gateway_keep_their_order() {
+    for has_connector in [false, true] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let forward = add_extra_forward(&mut testbed);
+        let listener = create_hung_service(&mut testbed, has_connector);
+        testbed.start().unwrap();
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        testbed.agents[0].send_signal(Signal::TERM).unwrap();
+        assert_successful_exit(&mut testbed.agents[0]);
+        testbed.agents[0].start().unwrap();
+        for index in 0..20u8 {
+            connect(forward).write_all(&[index]).unwrap();
+        }
+        set_outages(&mut testbed, &[0], &[]);
+        let (node, pointer) = find_active_count(&testbed);
+        wait_for_status(node, &pointer, 20);
+        assert_ordered_messages(&listener, 1024, 20);
+    }
+}
+
+/// Adds the service `extra`, whose accept queue is full.
+fn create_hung_service(testbed: &mut Testbed, has_connector: bool) -> TcpListener {
+    let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
+    let address = listener.local_addr().unwrap();
+    SockRef::from(&listener).listen(0).unwrap();
+    connect(address);
+    let service = toml! {
+        [[services]]
+        name = "extra"
+        tcp = (address.to_string())
+    };
+    if has_connector {
+        testbed.add_connectors(1).unwrap();
+        testbed.add_connector_service("extra").unwrap();
+        testbed.connectors[0].merge_config(service).unwrap();
+    } else {
+        testbed.gateways[0].merge_config(service).unwrap();
+    }
+    listener
+}
+
+/// The node that connects to the last service, and the pointer to its number of connections.
+fn find_active_count(testbed: &Testbed) -> (&Node, String) {
+    let node = testbed.connectors.first().unwrap_or(&testbed.gateways[0]);
+    let index = get_status(node)["services"].as_array().unwrap().len() - 1;
+    (node, format!("/services/{index}/active_count"))
+}
+
+/// Lets the service stall, and then accept with a queue of `backlog` connections.
+fn assert_ordered_messages(listener: &TcpListener, backlog: i32, count: u8) {
+    std::thread::sleep(Duration::from_secs(2));
+    SockRef::from(listener).listen(backlog).unwrap();
+    (SockRef::from(listener).set_read_timeout(Some(WAIT_TIMEOUT))).unwrap();
+    let read_message = |_| read_to_end(&retry_interrupted(|| listener.accept()).unwrap().0);
+    // The connection that has filled the queue is empty.
+    assert_eq!(
+        Vec::from_iter((0..=count).flat_map(read_message)),
+        Vec::from_iter(0..count)
+    );
 }

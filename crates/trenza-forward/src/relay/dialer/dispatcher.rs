@@ -13,9 +13,10 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
 use trenza_linux::descriptors::{Priority, check_descriptor};
 
-use super::queue::{AttemptResult, ConnectionQueue, Failure};
+use super::queue::{Attempt, AttemptResult, ConnectionQueue, Failure};
 use super::sources::Sources;
 use super::{CONNECT_TIMEOUT, ServiceDialer, hash_name};
+use crate::relay::stream::StreamPosition;
 use crate::relay::tcp::{MESSAGE_TIMEOUT, read_tcp_info};
 
 /// The resolution of the queue's timers.
@@ -56,6 +57,8 @@ pub struct WindowSlot {
     dispatcher: Arc<Dispatcher>,
     pub address: SocketAddr,
     is_held: bool,
+    /// The vehicle whose next connection may have to follow this one.
+    vehicle: Option<u64>,
 }
 
 impl WindowSlot {
@@ -64,6 +67,14 @@ impl WindowSlot {
             let change = if is_held { 1 } else { -1 };
             self.dispatcher
                 .access_queue(|queue| queue.add_unconfirmed(self.address, change));
+            self.dispatcher.change.notify_one();
+        }
+    }
+
+    /// Lets the vehicle's next connection begin, although the service has not confirmed this one.
+    pub fn release_vehicle(&mut self) {
+        if let Some(vehicle) = self.vehicle.take() {
+            (self.dispatcher).access_queue(|queue| queue.release_vehicle(self.address, vehicle));
             self.dispatcher.change.notify_one();
         }
     }
@@ -77,6 +88,7 @@ impl WindowSlot {
 impl Drop for WindowSlot {
     fn drop(&mut self) {
         self.set_held(false);
+        self.release_vehicle();
     }
 }
 
@@ -96,6 +108,7 @@ impl ServiceDialer {
             dispatcher: Arc::clone(&self.dispatcher),
             address,
             is_held: false,
+            vehicle: None,
         }
     }
 
@@ -107,6 +120,7 @@ impl ServiceDialer {
     pub async fn connect_tcp(
         &self,
         vehicle_name: &str,
+        position: StreamPosition,
         priority: Priority,
         report_overload: impl Fn(bool) + Send + 'static,
         has_message: impl FnOnce() -> bool,
@@ -119,7 +133,8 @@ impl ServiceDialer {
         };
         let (dispatcher, start) = (&*self.dispatcher, Instant::now());
         let vehicle = hash_name(vehicle_name);
-        let id = dispatcher.access_queue(|queue| queue.add_waiter(Instant::now(), vehicle, waiter));
+        let id = dispatcher
+            .access_queue(|queue| queue.add_waiter(Instant::now(), vehicle, position, waiter));
         let _guard = WaiterGuard(dispatcher, id);
         if !std::mem::replace(&mut *dispatcher.is_running.lock().unwrap(), true) {
             tokio::spawn(self.clone().serve_queue(report_overload));
@@ -174,12 +189,11 @@ impl ServiceDialer {
                 if now >= oldest_time + OVERLOAD_DELAY {
                     report_overload(true);
                 }
-                while let Some(address) = queue.start_attempt(now, &addresses) {
-                    // Threads return their sockets in any order. The service must get the streams
-                    // of successive connections in the order in which it has accepted them.
+                while let Some(attempt) = queue.start_attempt(now, &addresses) {
+                    // Threads return their sockets in any order, and mostly connect in this one.
                     let (sender, receiver) = oneshot::channel();
                     let predecessor = std::mem::replace(&mut latest_attempt, receiver);
-                    attempts.push(self.run_attempt(address, predecessor.map(|_| drop(sender))));
+                    attempts.push(self.run_attempt(attempt, predecessor.map(|_| drop(sender))));
                 }
             }
             tokio::select! {
@@ -194,9 +208,10 @@ impl ServiceDialer {
     /// Gives its connection to the next waiter. It awaits `predecessor` after it has sent its SYN.
     async fn run_attempt(
         &self,
-        address: SocketAddr,
+        attempt: Attempt,
         predecessor: impl Future<Output = ()>,
     ) -> io::Result<()> {
+        let address = attempt.address;
         let socket = self.start_connection("", Priority::Realtime, address).await;
         predecessor.await;
         let connection = async { self.wait_for_handshake(socket?, address).await }.await;
@@ -206,15 +221,17 @@ impl ServiceDialer {
             Err(_) => AttemptResult::Failed,
         };
         let dispatcher = Arc::clone(&self.dispatcher);
-        dispatcher.access_queue(|queue| queue.end_attempt(Instant::now(), address, result));
+        dispatcher.access_queue(|queue| queue.end_attempt(Instant::now(), attempt, result));
         if let Some((socket, _)) = connection?
-            && let Some(waiter) = dispatcher.access_queue(ConnectionQueue::pop_waiter)
+            && let Some((vehicle, waiter)) =
+                dispatcher.access_queue(|queue| queue.pop_waiter(attempt))
         {
             self.addresses.promote_address(address);
             let mut slot = WindowSlot {
                 dispatcher,
                 address,
                 is_held: false,
+                vehicle: Some(vehicle),
             };
             slot.set_held(true);
             let _ = waiter.connection.send((socket, slot));

@@ -1,14 +1,19 @@
 //! The streams that wait for a TCP connection to one service (journal/service-queue.md).
 //!
-//! Invariant: while the service accepts any connection, no stream fails for waiting. An attempt
-//! belongs to no stream. Each established connection goes to the oldest stream of the next vehicle.
-//! A stream learns once that the service has failed, and keeps its position until it leaves.
+//! Invariant: while the service accepts any connection, no stream fails for waiting. Each
+//! established connection goes to the earliest stream of the next vehicle. A stream learns once that
+//! the service has failed, and keeps its position until it leaves.
+//!
+//! Nothing shows in which order concurrent handshakes have entered an accept queue. A vehicle whose
+//! oldest stream has seen the service stall or fail is therefore *sequential*: it takes only the
+//! connections of its own attempts, and each begins after the service has confirmed the previous one.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use super::CONNECT_TIMEOUT;
+use crate::relay::stream::StreamPosition;
 
 /// The next address is tried too after this long (RFC 8305 section 5).
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
@@ -17,6 +22,8 @@ const INITIAL_WINDOW: usize = 4;
 const MAX_WINDOW: usize = 128;
 /// A window does not grow for this long after a dropped SYN.
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
+/// A service that accepts nothing for this long, while a stream waits, has stalled.
+const STALL_DELAY: Duration = Duration::from_secs(1);
 /// A SYN counts as dropped after four RTTs and a margin, which doubles with each drop. The kernel
 /// would repeat it only after 1 s, and together with the others of its burst.
 const MIN_SYN_MARGIN: Duration = Duration::from_millis(10);
@@ -24,24 +31,44 @@ const MAX_SYN_MARGIN: Duration = Duration::from_millis(320);
 
 /// `W` is the caller's handle of a waiting stream.
 pub struct ConnectionQueue<W> {
-    /// By ID, which is the order of arrival.
-    waiters: BTreeMap<u64, (Instant, W)>,
+    /// By ID, which is the order of arrival, with the time of that and the vehicle.
+    waiters: BTreeMap<u64, (Instant, u64, W)>,
     next_id: u64,
     /// The waiters up to this ID have learnt of a failure.
     failed_id: u64,
-    /// The IDs of each vehicle. Those of removed waiters are skipped.
-    vehicles: HashMap<u64, VecDeque<u64>>,
-    /// The keys of `vehicles` in round-robin order.
-    rotation: VecDeque<u64>,
+    /// The waiters up to this ID have seen the service stall.
+    stalled_id: u64,
+    /// Those that have a waiter.
+    vehicles: HashMap<u64, Vehicle>,
+    /// The keys of `vehicles` by their `turn`.
+    rotation: BTreeMap<u64, u64>,
+    next_turn: u64,
     addresses: HashMap<SocketAddr, Address>,
     accept_time: Option<Instant>,
 }
 
+struct Vehicle {
+    turn: u64,
+    waiter_ids: BTreeMap<u64, StreamPosition>,
+    /// The same waiters in their sender's order.
+    positions: BTreeSet<(StreamPosition, u64)>,
+}
+
+/// One handshake with `address`, and the vehicle whose wait has caused it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Attempt {
+    pub address: SocketAddr,
+    pub vehicle: u64,
+}
+
 #[derive(Default)]
 struct Address {
-    /// The limit of `attempt_count + unconfirmed_count`, unless it is the initial one.
+    /// The limit of `attempts.len() + unconfirmed_count`, unless it is the initial one.
     window: Option<usize>,
-    attempt_count: usize,
+    /// The vehicle of each running attempt.
+    attempts: Vec<u64>,
+    /// For each vehicle, the number of its connections that may not be in the accept queue yet.
+    pending_counts: HashMap<u64, usize>,
     /// Connections whose first segment may be waiting for room in the accept queue.
     unconfirmed_count: usize,
     /// The time and the RTT of the latest handshake.
@@ -79,7 +106,9 @@ impl<W> Default for ConnectionQueue<W> {
             next_id: 0,
             failed_id: 0,
             vehicles: HashMap::new(),
-            rotation: VecDeque::new(),
+            rotation: BTreeMap::new(),
+            next_turn: 0,
+            stalled_id: 0,
             addresses: HashMap::new(),
             accept_time: None,
         }
@@ -87,22 +116,38 @@ impl<W> Default for ConnectionQueue<W> {
 }
 
 impl<W> ConnectionQueue<W> {
-    pub fn add_waiter(&mut self, now: Instant, vehicle: u64, waiter: W) -> u64 {
+    pub fn add_waiter(
+        &mut self,
+        now: Instant,
+        vehicle: u64,
+        position: StreamPosition,
+        waiter: W,
+    ) -> u64 {
         self.next_id += 1;
-        self.waiters.insert(self.next_id, (now, waiter));
-        let ids = self.vehicles.entry(vehicle).or_insert_with(|| {
-            self.rotation.push_back(vehicle);
-            VecDeque::new()
+        self.waiters.insert(self.next_id, (now, vehicle, waiter));
+        let state = self.vehicles.entry(vehicle).or_insert_with(|| {
+            self.next_turn += 1;
+            self.rotation.insert(self.next_turn, vehicle);
+            Vehicle {
+                turn: self.next_turn,
+                waiter_ids: BTreeMap::new(),
+                positions: BTreeSet::new(),
+            }
         });
-        while ids.front().is_some_and(|id| !self.waiters.contains_key(id)) {
-            ids.pop_front();
-        }
-        ids.push_back(self.next_id);
+        state.waiter_ids.insert(self.next_id, position);
+        state.positions.insert((position, self.next_id));
         self.next_id
     }
 
     pub fn remove_waiter(&mut self, id: u64) -> Option<W> {
-        Some(self.waiters.remove(&id)?.1)
+        let (_, vehicle, waiter) = self.waiters.remove(&id)?;
+        let state = self.vehicles.get_mut(&vehicle)?;
+        state.positions.remove(&(state.waiter_ids.remove(&id)?, id));
+        if state.waiter_ids.is_empty() {
+            self.rotation.remove(&state.turn);
+            self.vehicles.remove(&vehicle);
+        }
+        Some(waiter)
     }
 
     /// The arrival of the oldest waiter.
@@ -115,21 +160,25 @@ impl<W> ConnectionQueue<W> {
         self.accept_time
     }
 
-    /// Removes the waiter that gets the next connection.
-    pub fn pop_waiter(&mut self) -> Option<W> {
-        loop {
-            let vehicle = self.rotation.pop_front()?;
-            let mut ids = self.vehicles.remove(&vehicle)?;
-            let waiter =
-                std::iter::from_fn(|| ids.pop_front()).find_map(|id| self.remove_waiter(id));
-            if !ids.is_empty() {
-                self.vehicles.insert(vehicle, ids);
-                self.rotation.push_back(vehicle);
-            }
-            if waiter.is_some() {
-                return waiter;
-            }
-        }
+    /// Removes the waiter that gets the connection of `attempt`, and returns it with its vehicle.
+    pub fn pop_waiter(&mut self, attempt: Attempt) -> Option<(u64, W)> {
+        let vehicle = match self.is_sequential(attempt.vehicle) {
+            true => attempt.vehicle,
+            false => (self.rotation.values().copied()).find(|each| !self.is_sequential(*each))?,
+        };
+        let state = self.vehicles.get_mut(&vehicle)?;
+        self.next_turn += 1;
+        self.rotation
+            .remove(&std::mem::replace(&mut state.turn, self.next_turn));
+        self.rotation.insert(self.next_turn, vehicle);
+        let scope = state.waiter_ids.values().next()?.scope;
+        let (_, id) = *state
+            .positions
+            .range((StreamPosition { scope, index: 0 }, 0)..)
+            .next()?;
+        let address = self.addresses.entry(attempt.address).or_default();
+        *address.pending_counts.entry(vehicle).or_default() += 1;
+        Some((vehicle, self.remove_waiter(id)?))
     }
 
     /// Returns the next waiter for which the service has failed. One that has seen it accept outlasts
@@ -139,7 +188,7 @@ impl<W> ConnectionQueue<W> {
         now: Instant,
         addresses: &[SocketAddr],
     ) -> Option<(&mut W, Failure)> {
-        let (id, (arrival, waiter)) = self.waiters.range_mut(self.failed_id + 1..).next()?;
+        let (id, (arrival, _, waiter)) = self.waiters.range_mut(self.failed_id + 1..).next()?;
         let arrival = Some(*arrival);
         let has_failed = |address| {
             self.addresses
@@ -157,21 +206,26 @@ impl<W> ConnectionQueue<W> {
         Some((waiter, failure))
     }
 
-    /// Returns the address of the next attempt, if one is due. `addresses` is in order of preference.
-    pub fn start_attempt(&mut self, now: Instant, addresses: &[SocketAddr]) -> Option<SocketAddr> {
+    /// Returns the next attempt, if one is due. `addresses` is in order of preference.
+    pub fn start_attempt(&mut self, now: Instant, addresses: &[SocketAddr]) -> Option<Attempt> {
         let arrival = self.get_oldest_time()?;
+        if now >= Some(arrival).max(self.accept_time)? + STALL_DELAY {
+            self.stalled_id = self.next_id;
+        }
         let mut start_time = arrival;
-        for address in addresses {
-            let state = self.addresses.entry(*address).or_default();
+        for &address in addresses {
+            self.addresses.entry(address).or_default();
+            let state = &self.addresses[&address];
             let is_due =
                 (state.error_time).is_none_or(|time| time < arrival || now >= time + ATTEMPT_DELAY);
             if is_due
                 && now >= start_time
-                && state.attempt_count < self.waiters.len()
-                && state.attempt_count + state.unconfirmed_count < state.get_window()
+                && state.attempts.len() < self.waiters.len()
+                && state.attempts.len() + state.unconfirmed_count < state.get_window()
+                && let Some(vehicle) = self.select_vehicle(now, state)
             {
-                state.attempt_count += 1;
-                return Some(*address);
+                self.addresses.get_mut(&address)?.attempts.push(vehicle);
+                return Some(Attempt { address, vehicle });
             }
             // After an earlier error, both addresses may accept, and one connection would be reset.
             if state.error_time < Some(arrival) {
@@ -179,6 +233,27 @@ impl<W> ConnectionQueue<W> {
             }
         }
         None
+    }
+
+    /// Concurrent attempts of one vehicle need a recent handshake. They then end long before
+    /// [`STALL_DELAY`] can make that vehicle sequential.
+    fn select_vehicle(&self, now: Instant, address: &Address) -> Option<u64> {
+        let is_accepting = (address.handshake).is_some_and(|(time, _)| now < time + ATTEMPT_DELAY);
+        self.rotation.values().copied().find(|vehicle| {
+            let count = (address.attempts.iter().filter(|each| *each == vehicle)).count();
+            match self.is_sequential(*vehicle) {
+                true => count == 0 && !address.pending_counts.contains_key(vehicle),
+                false => {
+                    count == 0 || (is_accepting && count < self.vehicles[vehicle].waiter_ids.len())
+                }
+            }
+        })
+    }
+
+    fn is_sequential(&self, vehicle: u64) -> bool {
+        let oldest_id =
+            (self.vehicles.get(&vehicle)).and_then(|each| each.waiter_ids.keys().next());
+        oldest_id.is_some_and(|id| *id <= self.stalled_id.max(self.failed_id))
     }
 
     /// The time after which an unanswered attempt counts as dropped.
@@ -193,9 +268,11 @@ impl<W> ConnectionQueue<W> {
         }
     }
 
-    pub fn end_attempt(&mut self, now: Instant, address: SocketAddr, result: AttemptResult) {
-        let state = self.addresses.entry(address).or_default();
-        state.attempt_count -= 1;
+    pub fn end_attempt(&mut self, now: Instant, attempt: Attempt, result: AttemptResult) {
+        let state = self.addresses.entry(attempt.address).or_default();
+        if let Some(index) = (state.attempts.iter()).position(|each| *each == attempt.vehicle) {
+            state.attempts.swap_remove(index);
+        }
         state.error_time = None;
         match result {
             AttemptResult::Connected { rtt } => {
@@ -219,12 +296,22 @@ impl<W> ConnectionQueue<W> {
 
     /// The caller has cancelled every attempt, because no stream waits.
     pub fn clear_attempts(&mut self, addresses: &[SocketAddr]) {
-        (self.vehicles, self.rotation) = Default::default();
         self.addresses.retain(|address, state| {
-            state.attempt_count = 0;
+            state.attempts.clear();
             state.window.take_if(|_| state.unconfirmed_count <= 1);
-            state.unconfirmed_count > 0 || addresses.contains(address)
+            state.unconfirmed_count > 0
+                || !state.pending_counts.is_empty()
+                || addresses.contains(address)
         });
+    }
+
+    /// A connection from [`pop_waiter`](Self::pop_waiter) is in the accept queue, or has no segment
+    /// that could show it.
+    pub fn release_vehicle(&mut self, address: SocketAddr, vehicle: u64) {
+        let counts = &mut self.addresses.entry(address).or_default().pending_counts;
+        if let Some(count @ 2..) = counts.remove(&vehicle) {
+            counts.insert(vehicle, count - 1);
+        }
     }
 
     /// New attempts must not take the room for which a first segment waits.
@@ -235,76 +322,4 @@ impl<W> ConnectionQueue<W> {
 }
 
 #[cfg(test)]
-mod tests {
-    use rand::rngs::StdRng;
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    fn list_addresses() -> [SocketAddr; 2] {
-        [1, 2].map(|port| ([127, 0, 0, 1], port).into())
-    }
-
-    /// The first address drops or refuses every attempt, and the second accepts at random times.
-    #[test]
-    fn vehicles_take_turns_and_no_waiter_fails_while_an_address_accepts() {
-        for seed in 0..300 {
-            let mut random = StdRng::seed_from_u64(seed);
-            let (mut now, mut queue, addresses) =
-                (Instant::now(), ConnectionQueue::default(), list_addresses());
-            let counts = [(); 4].map(|()| random.random_range(1..40));
-            for (vehicle, count) in (0..).zip(counts) {
-                for index in 0..count {
-                    let id = queue.add_waiter(now, vehicle, (-1, vehicle));
-                    queue.add_waiter(now, vehicle, (index, vehicle));
-                    queue.remove_waiter(id);
-                }
-            }
-            let (mut served, mut accept_time) = (Vec::new(), now);
-            while queue.get_oldest_time().is_some() {
-                assert_eq!(queue.take_failure(now, &addresses), None, "seed {seed}");
-                let attempts =
-                    Vec::from_iter(std::iter::from_fn(|| queue.start_attempt(now, &addresses)));
-                now += Duration::from_millis(random.random_range(1..400));
-                for address in attempts {
-                    let mut result =
-                        [AttemptResult::Dropped, AttemptResult::Failed][random.random_range(0..2)];
-                    if address == addresses[1] && now >= accept_time {
-                        result = AttemptResult::Connected {
-                            rtt: Duration::ZERO,
-                        };
-                        accept_time = now + Duration::from_secs(random.random_range(0..9));
-                        served.extend(queue.pop_waiter());
-                    }
-                    queue.end_attempt(now, address, result);
-                }
-            }
-            assert!(served.is_sorted() && served[0].0 == 0, "seed {seed}");
-            assert_eq!(
-                served.len() as i32,
-                counts.iter().sum::<i32>(),
-                "seed {seed}"
-            );
-        }
-    }
-
-    #[test]
-    fn a_waiter_fails_once_all_addresses_refuse_or_none_accepts_within_the_timeout() {
-        let (now, mut queue, addresses) =
-            (Instant::now(), ConnectionQueue::default(), list_addresses());
-        queue.add_waiter(now, 0, 1);
-        let failure = queue.take_failure(now + CONNECT_TIMEOUT, &addresses);
-        assert_eq!(failure, Some((&mut 1, Failure::TimedOut)));
-        queue.add_waiter(now, 0, 2);
-        for address in addresses {
-            assert_eq!(queue.take_failure(now, &addresses), None);
-            assert_eq!(queue.start_attempt(now, &addresses), Some(address));
-            queue.end_attempt(now, address, AttemptResult::Failed);
-        }
-        assert_eq!(
-            queue.take_failure(now, &addresses),
-            Some((&mut 2, Failure::Refused))
-        );
-        assert_eq!([(); 2].map(|()| queue.pop_waiter()), [Some(1), Some(2)]);
-    }
-}
+mod tests;

@@ -25,6 +25,7 @@ use super::input_copy::InputCopy;
 use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
 use super::syn_counter::{SegmentCounts, SynCounter};
 use crate::relay::TrafficCounters;
+use crate::relay::open_order::OpenPosition;
 
 /// The value of `tcpi_state` after a reset, and after both FINs.
 const TCP_CLOSE: u8 = 7;
@@ -151,6 +152,19 @@ impl ProgramSocket {
             () = self.wait_until(|each| each.outbound.may_forward()) => Ok(()),
             error = self.wait_for_abort() => Err(error),
         }
+    }
+
+    /// Waits for the turn of `position`, and fails if the program has aborted by then. The caller
+    /// opens its stream before it yields. A reset that is in doubt delays no other connection.
+    pub async fn wait_for_turn(&self, position: Option<OpenPosition>) -> anyhow::Result<()> {
+        if let Some(position) = position {
+            tokio::select! {
+                biased;
+                () = position.wait_for_turn() => {}
+                error = self.wait_for_abort() => return Err(error.into()),
+            }
+        }
+        Ok(self.check_for_abort().await?)
     }
 
     /// Gives the outbound direction its FIN, reset and timeouts, until the program has aborted.
