@@ -21,7 +21,8 @@ use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkSta
 use trenza_upload::Spool;
 use trenza_wire::protocol::AGENT_STOP_REASON;
 use trenza_wire::status::{
-    AgentLinkStatus, AgentStatus, ConnectedGateway, LinkState, LinkStatus, Status, TunnelStatus,
+    AgentLinkStatus, AgentStatus, ConnectedGateway, CredentialStatus, LinkState, LinkStatus,
+    Status, TunnelStatus,
 };
 use trenza_wire::upload::Manifest;
 
@@ -30,6 +31,7 @@ use self::forward::Forward;
 use self::report::Reporter;
 use self::tunnel::Tunnel;
 use self::upload::UploadRelay;
+use crate::certificates::Renewer;
 use crate::check::monitor_credentials;
 use crate::config::{AgentConfig, ClassName, Config, FixedKeys, LinkConfig, Role};
 use crate::control::{ControlHandler, ControlListener, StatusSource};
@@ -49,6 +51,7 @@ pub struct Agent {
     uploads: Arc<UploadRelay>,
     spool: Option<Spool>,
     reporter: Reporter,
+    renewer: Arc<Renewer>,
     /// For each link, whether it has failed and not answered since.
     link_failure_flags: Vec<AtomicBool>,
 }
@@ -152,6 +155,7 @@ impl Agent {
             .transpose()?;
 
         let agent = Arc::new(Agent {
+            renewer: Renewer::spawn(&endpoint, &config),
             reporter: Reporter::open(&config),
             link_failure_flags: Vec::from_iter(config.links.iter().map(|_| false.into())),
             config,
@@ -234,7 +238,10 @@ impl StatusSource for Agent {
             uploads: self.uploads.get_status(),
             spool: self.spool.as_ref().map(Spool::get_status),
             realtime: self.get_realtime_status(),
-            credentials: self.endpoint.credential_status().into(),
+            credentials: CredentialStatus {
+                renewal: Some(self.renewer.get_status()),
+                ..self.endpoint.credential_status().into()
+            },
             transport: self.endpoint.stats().into(),
         })
     }

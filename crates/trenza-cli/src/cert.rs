@@ -1,5 +1,7 @@
 //! `trenza cert`: the command line of a certificate authority in a directory.
 
+mod serve;
+
 use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,9 +16,13 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 use trenza::pki;
-use trenza_pki::{AuthorityDirectory, Change, Error, IssueRequest, Record};
+use trenza_pki::{
+    AuthorityDirectory, Change, Error, IssueRequest, Record, RenewalRequest, TokenRequest,
+};
 
 use crate::config::Role;
+
+const DEFAULT_VALIDITY_DAYS: u16 = 825;
 
 /// The command line of `cert`.
 #[derive(Args)]
@@ -24,6 +30,9 @@ pub struct CertArguments {
     /// The authority's directory.
     #[arg(long, global = true, default_value = "pki")]
     directory: PathBuf,
+    /// The root's private key, if it is kept outside the directory.
+    #[arg(long, global = true, value_name = "FILE")]
+    root_key: Option<PathBuf>,
     #[command(subcommand)]
     command: CertCommand,
 }
@@ -42,6 +51,61 @@ enum CertCommand {
     },
     /// Add certificates to ca.crl.
     Revoke(RevokeArguments),
+    /// Create an intermediate authority that signs from now on, so that ca.key can be taken offline.
+    Intermediate {
+        /// Days until it expires.
+        #[arg(long, default_value_t = 3650, value_parser = clap::value_parser!(u16).range(1..))]
+        validity_days: u16,
+    },
+    /// Enrol vehicles and renew their certificates over EST (RFC 7030).
+    Serve(serve::ServeArguments),
+    /// Print a single-use token for `trenza enroll`.
+    Token(TokenArguments),
+    /// Assign a vehicle other networks for its next renewal, or allow a late renewal.
+    Renewal(RenewalArguments),
+}
+
+#[derive(Args)]
+struct NetworkArguments {
+    /// A network of the vehicle's IP tunnel, such as 10.64.0.16/28; repeatable. A renewal without it keeps the networks.
+    #[arg(long = "network", value_name = "NETWORK", value_parser = trenza_pki::parse_network)]
+    networks: Vec<IpNet>,
+    /// Renew without the vehicle's networks.
+    #[arg(long, conflicts_with = "networks")]
+    no_networks: bool,
+}
+
+impl NetworkArguments {
+    fn get_selection(&self) -> Option<Vec<IpNet>> {
+        (self.no_networks || !self.networks.is_empty()).then(|| self.networks.clone())
+    }
+}
+
+#[derive(Args)]
+struct TokenArguments {
+    /// The vehicle's name.
+    #[arg(long)]
+    name: String,
+    #[command(flatten)]
+    networks: NetworkArguments,
+    /// Hours until the token expires.
+    #[arg(long, default_value_t = 168, value_parser = clap::value_parser!(u16).range(1..))]
+    lifetime_hours: u16,
+}
+
+#[derive(Args)]
+struct RenewalArguments {
+    /// The vehicle's name.
+    #[arg(long)]
+    name: String,
+    #[command(flatten)]
+    networks: NetworkArguments,
+    /// Allow one renewal of a certificate that has already expired.
+    #[arg(long, required_unless_present_any = ["networks", "no_networks"])]
+    late: bool,
+    /// Hours for which --late applies.
+    #[arg(long, requires = "late", default_value_t = 168, value_parser = clap::value_parser!(u16).range(1..))]
+    lifetime_hours: u16,
 }
 
 #[derive(Args)]
@@ -53,14 +117,10 @@ struct IssueArguments {
     #[arg(long)]
     name: String,
     /// Days until the certificate expires.
-    #[arg(long, default_value_t = 825, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = DEFAULT_VALIDITY_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
     validity_days: u16,
-    /// A network of the vehicle's IP tunnel, such as 10.64.0.16/28; repeatable. A renewal without it keeps the networks.
-    #[arg(long = "network", value_name = "NETWORK", value_parser = trenza_pki::parse_network)]
-    networks: Vec<IpNet>,
-    /// Renew without the vehicle's networks.
-    #[arg(long, conflicts_with = "networks")]
-    no_networks: bool,
+    #[command(flatten)]
+    networks: NetworkArguments,
     /// Replace existing files. The replaced certificate stays valid until it is revoked.
     #[arg(long)]
     renew: bool,
@@ -72,7 +132,7 @@ struct RevokeArguments {
     /// Revoke every certificate that was issued for this name.
     #[arg(long)]
     name: Option<String>,
-    /// Revoke only the certificate in this file.
+    /// Revoke the certificate in this file, and those that were obtained with it.
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
 }
@@ -82,17 +142,78 @@ pub fn run(arguments: &CertArguments) -> Result<()> {
         fs_err::create_dir_all(&arguments.directory)?;
     }
     let directory = AuthorityDirectory::open(&arguments.directory);
-    let directory = directory.context("run `trenza cert init` first")?;
+    let mut directory = directory.context("run `trenza cert init` first")?;
+    if let Some(path) = &arguments.root_key {
+        fs_err::metadata(path).context("--root-key")?;
+        directory.set_root_key(path.clone());
+    }
     match &arguments.command {
         CertCommand::Init => write_pair(&directory, directory.init()?, None),
         CertCommand::Issue(arguments) => issue_certificate(&directory, arguments),
         CertCommand::List { json } => list_certificates(&directory, *json),
         CertCommand::Revoke(arguments) => revoke_certificates(&directory, arguments),
+        CertCommand::Intermediate { validity_days } => {
+            create_intermediate(&directory, *validity_days)
+        }
+        CertCommand::Token(arguments) => create_token(&directory, arguments),
+        CertCommand::Renewal(arguments) => grant_renewal(&directory, arguments),
+        CertCommand::Serve(options) => {
+            ensure!(
+                arguments.root_key.is_none(),
+                "--root-key does not apply to `cert serve`; create an intermediate authority"
+            );
+            drop(directory);
+            serve::run(&arguments.directory, options)
+        }
     }
 }
 
+fn create_intermediate(directory: &AuthorityDirectory, validity_days: u16) -> Result<()> {
+    let (change, path) =
+        directory.create_intermediate(Duration::from_hours(24 * u64::from(validity_days)))?;
+    commit_change(change)?;
+    Ok(writeln!(
+        stdout(),
+        "wrote {}; keep the root's key offline",
+        path.display()
+    )?)
+}
+
+fn create_token(directory: &AuthorityDirectory, arguments: &TokenArguments) -> Result<()> {
+    let request = TokenRequest {
+        name: arguments.name.clone(),
+        networks: arguments.networks.get_selection(),
+        lifetime: Duration::from_hours(arguments.lifetime_hours.into()),
+    };
+    let (change, token) = directory.create_token(&request).map_err(name_option)?;
+    commit_change(change)?;
+    Ok(writeln!(stdout(), "{token}")?)
+}
+
+fn grant_renewal(directory: &AuthorityDirectory, arguments: &RenewalArguments) -> Result<()> {
+    let request = RenewalRequest {
+        name: arguments.name.clone(),
+        networks: arguments.networks.get_selection(),
+        late_period: (arguments.late)
+            .then(|| Duration::from_hours(arguments.lifetime_hours.into())),
+    };
+    let (change, networks) = directory.grant_renewal(&request).map_err(name_option)?;
+    commit_change(change)?;
+    if arguments.late {
+        writeln!(
+            stdout(),
+            "allowed one late renewal within {} hours",
+            arguments.lifetime_hours
+        )?;
+    }
+    Ok(writeln!(
+        stdout(),
+        "networks from the next renewal: [{}]",
+        join_networks(&networks)
+    )?)
+}
+
 fn issue_certificate(directory: &AuthorityDirectory, arguments: &IssueArguments) -> Result<()> {
-    let has_networks = arguments.no_networks || !arguments.networks.is_empty();
     let request = IssueRequest {
         role: match arguments.role {
             Role::Gateway => pki::Role::Gateway,
@@ -101,7 +222,7 @@ fn issue_certificate(directory: &AuthorityDirectory, arguments: &IssueArguments)
         },
         name: arguments.name.clone(),
         validity: Duration::from_hours(24 * u64::from(arguments.validity_days)),
-        networks: has_networks.then(|| arguments.networks.clone()),
+        networks: arguments.networks.get_selection(),
         is_renewal: arguments.renew,
     };
     let (change, networks) = directory.issue(&request).map_err(name_option)?;
@@ -118,19 +239,23 @@ fn revoke_certificates(directory: &AuthorityDirectory, arguments: &RevokeArgumen
         None => directory.revoke_name(arguments.name.as_deref().unwrap_or_default()),
     };
     let revocation = revocation.map_err(name_option)?;
-    if let Some(warning) = revocation.warning {
-        writeln!(stderr(), "warning: {warning}")?;
-    }
     commit_change(revocation.change)?;
     let (count, path) = (revocation.certificate_count, directory.get_list_path());
-    let advice = format!(
-        "copy {} to every gateway, connector and vehicle",
-        path.display()
-    );
-    Ok(writeln!(
+    writeln!(
         stdout(),
-        "revoked {count} certificate(s); {advice}"
-    )?)
+        "revoked {count} certificate(s); without a certificate server, copy {} to every gateway, connector and vehicle",
+        path.display()
+    )?;
+    if revocation.token_count > 0 {
+        writeln!(stdout(), "withdrew {} token(s)", revocation.token_count)?;
+    }
+    match revocation.warning {
+        Some(error @ Error::OfflineRoot { .. }) => {
+            Err(anyhow!("{error}; repeat the command with --root-key FILE"))
+        }
+        Some(warning) => Ok(writeln!(stderr(), "warning: {warning}")?),
+        None => Ok(()),
+    }
 }
 
 /// Words `error` with the option that caused it or that avoids it.
@@ -231,7 +356,7 @@ fn write_pair(directory: &AuthorityDirectory, change: Change, name: Option<&str>
 }
 
 /// From here on the command ignores termination signals, which would leave a new key beside an old certificate.
-fn commit_change(change: Change) -> Result<()> {
+pub fn commit_change(change: Change) -> Result<()> {
     for signal in [SIGHUP, SIGINT, SIGQUIT, SIGTERM] {
         signal_hook::flag::register(signal, Arc::default())?;
     }

@@ -21,6 +21,7 @@ pub fn run(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
     let config = AnyConfig::load(path)?;
     let tunnel = routing::build_options(&config);
+    let server_warning = crate::certificates::find_warning(&config);
     let (files, state_directory, role) = match config {
         AnyConfig::Agent(config) => {
             if config.spool_directory.is_some() {
@@ -53,17 +54,25 @@ pub fn run(path: &Path) -> Result<()> {
         );
         writeln!(stderr(), "warning: key tls.certificate: {path} {expiry}")?;
     }
-    for warning in list_warnings(&files, &state_directory) {
+    for warning in list_warnings(&files, &state_directory)
+        .into_iter()
+        .chain(server_warning)
+    {
         writeln!(stderr(), "warning: {warning}")?;
     }
     if let Some(options) = tunnel {
-        check_tunnel(&options, &files, role).with_context(describe)?;
+        check_tunnel(&options, &files, &state_directory, role).with_context(describe)?;
     }
     Ok(writeln!(stdout(), "{} is valid", path.display())?)
 }
 
 /// What depends on the host is only a warning, since the file may be meant for another host or another user.
-fn check_tunnel(options: &HostOptions, files: &TlsFiles, role: Role) -> Result<()> {
+fn check_tunnel(
+    options: &HostOptions,
+    files: &TlsFiles,
+    state_directory: &Path,
+    role: Role,
+) -> Result<()> {
     let mut warnings = host::list_warnings(options)?;
     let capabilities = rustix::thread::capabilities(None)?.effective;
     if !capabilities.contains(CapabilitySet::NET_ADMIN) {
@@ -80,7 +89,8 @@ fn check_tunnel(options: &HostOptions, files: &TlsFiles, role: Role) -> Result<(
     }
     if let Role::Vehicle = role {
         let describe = || format!("key tls.certificate: {}", files.certificate.display());
-        routing::read_networks(&files.to_credential_files()).with_context(describe)?;
+        routing::read_networks(&files.to_credential_files(), state_directory)
+            .with_context(describe)?;
         if let Some(error) = routing::find_missing_network(options) {
             bail!("{}: {error}", describe());
         }
@@ -133,8 +143,12 @@ fn list_warnings(files: &TlsFiles, state_directory: &Path) -> Vec<String> {
             .map(|credentials| credentials.revocation_lists),
     ]
     .map(|lists| lists.map_or(0, |lists| lists.len()));
+    let received = trenza::CredentialFiles::read_received_revocations(state_directory);
     let default_path = files.get_default_revocation_list();
-    if total_count > own_count {
+    // With a certificate server, the file is expected to be out of date.
+    if !received.lists.is_empty() {
+        return warnings;
+    } else if total_count > own_count {
         warnings.push(format!(
             "key tls.revocation_list: {} does not replace {} list(s) saved in {}, which stay in force",
             files.revocation_list.as_ref().unwrap_or(&default_path).display(),
@@ -176,7 +190,10 @@ pub fn check_credentials(
     };
     let credential_files = files.to_credential_files();
     // A process may start despite an unusable file, which is still an error.
-    let mut credentials = credential_files.load().context("key tls")?;
+    let mut credentials = credential_files
+        .select_renewed_identity(state_directory)
+        .load()
+        .context("key tls")?;
     (credentials.retain_revocations(&[]))
         .map_err(|error| explain_error(error, "key tls".into()))?;
     let with_state = credential_files.load_with_state(state_directory);

@@ -9,8 +9,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::config::{AgentConfig, Config};
 use crate::{
-    agent, cert, check, config, connector, daemon, demo, emulate, gateway, routing, send_command,
-    status, store_command,
+    agent, cert, check, config, connector, daemon, demo, emulate, enrol, gateway, routing,
+    send_command, status, store_command,
 };
 
 /// Threads for file reads and DNS in a process that otherwise runs on its main thread.
@@ -43,6 +43,9 @@ enum Command {
     Status(status::command::StatusArguments),
     /// Create, issue and revoke certificates.
     Cert(cert::CertArguments),
+    /// Make this vehicle's key, and obtain its certificate with a token.
+    #[command(name = "enroll", alias = "enrol")]
+    Enrol(enrol::EnrolArguments),
     /// Block or unblock the traffic of an IP tunnel that is not running.
     #[command(subcommand)]
     Tunnel(routing::TunnelCommand),
@@ -84,6 +87,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Store(command) => run_on_main_thread(store_command::run(&command)),
         Command::Status(arguments) => run_on_main_thread(status::command::run(&arguments)),
         Command::Cert(arguments) => cert::run(&arguments),
+        Command::Enrol(arguments) => run_on_main_thread(enrol::run(&arguments)),
         Command::Tunnel(command) => routing::run(&command),
         Command::Check(argument) => check::run(&argument.config),
         Command::Demo(arguments) => demo::run(arguments),

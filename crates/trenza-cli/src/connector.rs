@@ -44,6 +44,7 @@ use self::stop_records::StopRecords;
 use self::streams::StreamTable;
 use self::tunnel::Tunnel;
 use self::upgrade::{Upgrader, check_upgrade};
+use crate::certificates::ListInbox;
 use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
 use crate::control::{ControlHandler, StatusSource};
@@ -77,6 +78,7 @@ struct ConnectorContext {
     tunnel_failure: Option<StartFailure>,
     acceptor: Acceptor,
     authorizer: Arc<Authorizer>,
+    revocations: ListInbox,
     /// Holds a token for each gateway that watches the announcements.
     gateways: TaskTracker,
     streams: Arc<StreamTable>,
@@ -130,7 +132,9 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         (config.tunnel.as_ref())
             .map(|tunnel| Tunnel::start(tunnel, server_config.worker_count, path)),
     )?;
+    let (revocations, start_list_delivery) = ListInbox::new();
     let context = Arc::new(ConnectorContext {
+        revocations,
         instance: InstanceId(instance),
         liveness_port: liveness::spawn_listener(&config, InstanceId(instance)),
         streams: StreamTable::new(&services),
@@ -154,6 +158,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     let endpoint = Endpoint::server_with_handler(server_config, move |connection| {
         connection::serve(Arc::clone(&handler_shared), connection)
     })?;
+    start_list_delivery(endpoint.clone());
     monitor_credentials(
         &endpoint,
         &config.tls,

@@ -18,8 +18,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tracing::{info, warn};
 use trenza::{EndpointError, QlogDirectory, QlogLimits, TransportConfig};
 
-use self::logging::LogArguments;
-pub use self::logging::flush_log;
+pub use self::logging::{LogArguments, flush_log};
 
 /// The command line of `agent` and `gateway`.
 #[derive(Args)]
@@ -71,15 +70,19 @@ impl DaemonArguments {
         if self.key_log && std::env::var_os("SSLKEYLOGFILE").is_none() {
             warn!("--key-log has no effect, because SSLKEYLOGFILE is not set");
         }
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let limit = Rlimit {
-            current: maximum,
-            maximum,
-        };
-        if let Err(error) = setrlimit(Resource::Nofile, limit) {
-            warn!(%error, "cannot raise RLIMIT_NOFILE");
-        }
+        raise_descriptor_limit();
         Ok(())
+    }
+}
+
+pub fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let limit = Rlimit {
+        current: maximum,
+        maximum,
+    };
+    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+        warn!(%error, "cannot raise RLIMIT_NOFILE");
     }
 }
 

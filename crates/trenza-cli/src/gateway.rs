@@ -20,11 +20,12 @@ use tracing::info;
 use trenza::{CredentialSource, Credentials, Endpoint, PeerIdentity, PeerRoles, ServerConfig};
 use trenza_forward::service::Services;
 use trenza_upload::{UploadReceiver, start_store_query};
-use trenza_wire::status::{GatewayStatus, ServiceStatus, Status};
+use trenza_wire::status::{CredentialStatus, GatewayStatus, ServiceStatus, Status};
 use trenza_wire::upload::Manifest;
 
 use self::connectors::{ConnectorServices, DialSettings};
 use self::fleet::{Cluster, Fleet};
+use crate::certificates::Relay;
 use crate::check::monitor_credentials;
 use crate::config::{
     Config, ConnectorServiceConfig, FixedKeys, GatewayConfig, GatewayServiceConfig, Name, Role,
@@ -47,6 +48,7 @@ struct Node {
     fleet: Arc<Fleet>,
     cluster: Arc<Cluster>,
     uploads: UploadReceiver,
+    certificates: Arc<Relay>,
     /// Signals each new list of services.
     reloads: watch::Sender<()>,
     /// Holds a token for each open connection.
@@ -114,7 +116,9 @@ async fn serve(
         config.list_peers(),
         credentials.clone(),
     );
+    let certificates = Relay::new(config.certificate_server.clone());
     let node = Arc::new(Node {
+        certificates: Arc::clone(&certificates),
         services: Arc::clone(&services),
         connector_services: ConnectorServices::new(
             DialSettings {
@@ -123,6 +127,7 @@ async fn serve(
                 site: config.site.clone(),
                 key_log,
                 expiring_peers,
+                revocations: certificates.watch_lists(),
                 notices: Arc::clone(&services.notices),
             },
             &server_config.limits,
@@ -152,6 +157,7 @@ async fn serve(
     })?;
     tokio::spawn(publish_credentials(endpoint.watch_credentials(), publisher));
     tokio::spawn(monitor_connectors(endpoint.clone(), connector_channels));
+    tokio::spawn(certificates.poll_server(endpoint.clone()));
     node.cluster.start(&endpoint);
     monitor_credentials(
         &endpoint,
@@ -327,7 +333,10 @@ impl StatusSource for Gateway {
             services: self.node.get_service_status(),
             connectors: self.node.connector_services.get_connector_status(),
             realtime: self.endpoint.realtime_status().into(),
-            credentials: self.endpoint.credential_status().into(),
+            credentials: CredentialStatus {
+                certificate_server: self.node.certificates.get_status(),
+                ..self.endpoint.credential_status().into()
+            },
             transport: self.endpoint.stats().into(),
         })
     }

@@ -4,6 +4,7 @@
 
 mod agent;
 mod cert;
+mod certificates;
 mod check;
 mod command;
 mod config;
@@ -13,6 +14,7 @@ mod daemon;
 mod demo;
 pub mod embedded;
 mod emulate;
+mod enrol;
 mod gateway;
 mod routing;
 mod send_command;

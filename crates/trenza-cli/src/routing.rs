@@ -4,7 +4,7 @@ mod claim_warnings;
 mod status;
 
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -57,6 +57,7 @@ pub fn start_agent_host(
     tokio::spawn(follow_certificate(
         Arc::downgrade(&host),
         config.tls.to_credential_files(),
+        config.state_directory.clone(),
     ));
     Ok((host, queues))
 }
@@ -89,8 +90,13 @@ pub fn build_options(config: &AnyConfig) -> Option<HostOptions> {
 }
 
 /// The networks of the vehicle's own certificate.
-pub fn read_networks(files: &CredentialFiles) -> Result<Vec<IpNet>> {
-    let identity = PeerIdentity::new(files.load()?.certificates);
+pub fn read_networks(files: &CredentialFiles, state_directory: &Path) -> Result<Vec<IpNet>> {
+    let identity = PeerIdentity::new(
+        files
+            .select_renewed_identity(state_directory)
+            .load()?
+            .certificates,
+    );
     Ok(NetworkClaim::from_identity(&identity)?.networks().to_vec())
 }
 
@@ -119,7 +125,8 @@ fn build_agent_options(config: &AgentConfig, tunnel: &AgentTunnel) -> HostOption
         interface: tunnel.interface.0.clone(),
         remote_networks: tunnel.options.routes.clone(),
         // Traffic must be refused even while the certificate is unusable, which is reported elsewhere.
-        local_networks: read_networks(&config.tls.to_credential_files()).unwrap_or_default(),
+        local_networks: read_networks(&config.tls.to_credential_files(), &config.state_directory)
+            .unwrap_or_default(),
         policy: Some(RoutingPolicy {
             table: tunnel.routing_table,
             priority: tunnel.rule_priority,
@@ -149,11 +156,11 @@ fn parse_gateways(gateways: &[HostPort]) -> Vec<(Option<std::net::IpAddr>, u16)>
     }))
 }
 
-async fn follow_certificate(host: Weak<Host>, files: CredentialFiles) {
+async fn follow_certificate(host: Weak<Host>, files: CredentialFiles, state_directory: PathBuf) {
     loop {
         tokio::time::sleep(CERTIFICATE_INTERVAL).await;
-        let files = files.clone();
-        let result = tokio::task::spawn_blocking(move || read_networks(&files)).await;
+        let (files, directory) = (files.clone(), state_directory.clone());
+        let result = tokio::task::spawn_blocking(move || read_networks(&files, &directory)).await;
         let Some(host) = host.upgrade() else { return };
         if let Ok(Ok(networks)) = result {
             host.update_options(|options| options.local_networks = networks);

@@ -1,31 +1,44 @@
 //! A certificate authority in a directory.
 //!
 //! Invariants: every issued certificate has a record before its owner gets it; no two vehicles hold an address
-//! in certificates that are in force; and a certificate's validity begins later than that of each earlier one
-//! with its name or one of its addresses.
+//! in certificates or grants that are in force; and a certificate's validity begins later than that of each
+//! earlier one with its name or one of its addresses.
+
+mod enrolment;
+mod revocation;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use ipnet::IpNet;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::UnixTime;
 use trenza::PeerIdentity;
 use trenza::pki::{Authority, CLOCK_TOLERANCE, PkiError, Role};
-use trenza_proto::tls::encode_revocation_lists;
+use trenza_proto::tls::{encode_pem_sections, encode_revocation_lists};
 
-use crate::files::{PRIVATE_MODE, PUBLIC_MODE, list_entries, read_certificate, read_lists};
+use self::enrolment::generate_record_id;
+pub use self::enrolment::{RenewalRequest, TokenRequest};
+pub use self::revocation::Revocation;
+use crate::files::{
+    PRIVATE_MODE, PUBLIC_MODE, create_directory, is_pem_file, list_entries, read_certificate,
+    read_lists,
+};
+use crate::grants::Assignment;
 use crate::inventory::RevokedSet;
 use crate::networks::{encode_uri, overlaps, validate_networks};
+use crate::signers::{INTERMEDIATE_DIRECTORY, Issuer, Signers};
 use crate::{Change, Error, Record};
 
 const AUTHORITY_NAME: &str = "ca";
-/// Holds `<name>/<random>.pem` for every certificate, so that replaced ones can be revoked too.
+/// Holds `<name>/<record ID>.pem` for every certificate, so that replaced ones can be revoked too.
 const ISSUED_DIRECTORY: &str = "issued";
 
 /// An authority's directory. It is locked while this exists, so commit each [`Change`] before dropping it.
 pub struct AuthorityDirectory {
     path: PathBuf,
+    root_key_path: Option<PathBuf>,
     _lock: fs_err::File,
 }
 
@@ -44,25 +57,37 @@ pub struct IssueRequest {
     pub is_renewal: bool,
 }
 
-/// A revocation that has yet to be committed.
-pub struct Revocation {
-    /// The new revocation list.
-    pub change: Change,
-    /// The certificates that it revokes.
-    pub certificate_count: usize,
-    /// Tells of the name's certificates that it cannot revoke.
-    pub warning: Option<Error>,
-}
-
 impl AuthorityDirectory {
     /// Waits for the lock of the existing directory at `path`.
     pub fn open(path: &Path) -> Result<Self, Error> {
+        Self::open_with(path, fs_err::File::lock)
+    }
+
+    /// For the server's requests, which run beside each other and [lock their name](Self::lock_name).
+    pub(crate) fn open_shared(path: &Path) -> Result<Self, Error> {
+        Self::open_with(path, fs_err::File::lock_shared)
+    }
+
+    fn open_with(
+        path: &Path,
+        acquire_lock: fn(&fs_err::File) -> std::io::Result<()>,
+    ) -> Result<Self, Error> {
+        // flock(2) prefers no waiter, so overlapping requests could delay a revocation for ever. Whoever waits
+        // holds this second lock, which stops new requests.
+        let queue = fs_err::File::open(path.join(ISSUED_DIRECTORY)).ok();
+        queue.iter().try_for_each(fs_err::File::lock)?;
         let lock = fs_err::File::open(path)?;
-        lock.lock()?;
+        acquire_lock(&lock)?;
         Ok(Self {
             path: path.to_owned(),
+            root_key_path: None,
             _lock: lock,
         })
+    }
+
+    /// Reads the root's private key from `path` instead of `ca.key`.
+    pub fn set_root_key(&mut self, path: PathBuf) {
+        self.root_key_path = Some(path);
     }
 
     /// The certificate's and the key's file of `name`, or of the authority for `None`.
@@ -92,46 +117,65 @@ impl AuthorityDirectory {
         self.stage_pair(change, AUTHORITY_NAME, authority.certificate_pem(), &key)
     }
 
+    /// Creates an intermediate authority, which signs from then on. Also returns its file.
+    pub fn create_intermediate(&self, validity: Duration) -> Result<(Change, PathBuf), Error> {
+        let (signers, mut change) = (self.load_signers()?, Change::default());
+        let root = signers.load_root()?;
+        if let Some(certificate) = root.extend_path_length()? {
+            let text = certificate + &encode_pem_sections("CERTIFICATE", &signers.anchors[1..]);
+            change.stage_file(self.build_path(AUTHORITY_NAME, "pem"), &text, PUBLIC_MODE)?;
+        }
+        let earlier = signers
+            .intermediates
+            .into_iter()
+            .flat_map(|(path, _)| Record::read(path, &RevokedSet::default()));
+        let mut period =
+            compute_validity(&Vec::from_iter(earlier), &Assignment::default(), validity)?;
+        let root_expiry = PeerIdentity::new(vec![root.certificate().clone()]).not_after;
+        period.end = period
+            .end
+            .min(UNIX_EPOCH + Duration::from_secs(root_expiry.as_secs()));
+        let issued = root.issue_intermediate(period)?;
+        let list = Authority::from_pem(&issued.certificate_pem, &issued.private_key_pem)?
+            .sign_revocation_list(None, &[])?;
+        let lists = encode_revocation_lists(&read_lists(&self.get_list_path())?) + &list;
+        change.stage_file(self.get_list_path(), &lists, PUBLIC_MODE)?;
+        let directory = self.path.join(INTERMEDIATE_DIRECTORY);
+        create_directory(&directory)?;
+        let path = directory.join(format!("{}.pem", generate_record_id()));
+        change.stage_file(
+            path.clone(),
+            &(issued.certificate_pem + &issued.private_key_pem),
+            PRIVATE_MODE,
+        )?;
+        Ok((change, path))
+    }
+
     /// Creates `NAME.pem` and `NAME.key`. Also returns the certificate's networks.
     pub fn issue(&self, request: &IssueRequest) -> Result<(Change, Vec<IpNet>), Error> {
         let name = &request.name;
-        if name.eq_ignore_ascii_case(AUTHORITY_NAME) {
-            return Err(Error::ReservedName(name.clone()));
-        }
-        let authority = self.load_authority()?;
-        trenza::pki::check_name(request.role, name)?;
+        let issuer = self.load_issuer()?;
+        check_name(request.role, name)?;
         if let (Some(path), false) = (self.find_existing_file(name), request.is_renewal) {
             return Err(Error::CertificateExists(path));
         }
-        // A damaged record must not prevent its vehicle's renewal.
-        let paths = self.list_paths(name)?.into_iter();
-        let own = Vec::from_iter(paths.flat_map(|path| Record::read(path, &RevokedSet::default())));
-        let networks = select_networks(request, &own)?;
-        let now = UnixTime::now();
-        let earlier_holders = self.list_earlier_holders(name, &networks, now)?;
-        let now = Duration::from_secs(now.as_secs());
-        let not_before = (own.iter().chain(&earlier_holders))
-            .map(|record| Duration::from_secs(record.not_before.as_secs() + 1))
-            // A certificate that was issued under a wrong clock must not postpone this one.
-            .filter(|time| *time <= now)
-            .fold(now.saturating_sub(CLOCK_TOLERANCE), Duration::max);
-        let not_after = (UNIX_EPOCH + now).checked_add(request.validity);
-        let period = UNIX_EPOCH + not_before..not_after.ok_or(PkiError::InvalidValidity)?;
-        let uris = Vec::from_iter(networks.iter().map(encode_uri));
-        let issued = authority.issue_with_uris(request.role, name, period, &uris)?;
+        let own = self.read_own_records(name, &RevokedSet::default())?;
+        let assignment = self.reserve_networks(name, select_networks(request, &own)?)?;
+        let period = compute_validity(&own, &assignment, request.validity)?;
+        let uris = Vec::from_iter(assignment.networks.iter().map(encode_uri));
+        let issued = (issuer.authority).issue_with_uris(request.role, name, period, &uris)?;
 
         let mut change = Change::default();
         if let Some(path) = self.find_unrecorded_certificate(name)? {
             self.stage_record(&mut change, name, &fs_err::read_to_string(path)?)?;
         }
-        self.stage_record(&mut change, name, &issued.certificate_pem)?;
-        let change = self.stage_pair(
-            change,
-            name,
-            &issued.certificate_pem,
-            &issued.private_key_pem,
-        )?;
-        Ok((change, networks))
+        let chain = issued.certificate_pem + &issuer.encode_chain();
+        self.stage_record(&mut change, name, &chain)?;
+        if request.networks.is_some() {
+            self.stage_end_of_assignment(&mut change, name)?;
+        }
+        let change = self.stage_pair(change, name, &chain, &issued.private_key_pem)?;
+        Ok((change, assignment.networks))
     }
 
     /// Every certificate, by name and then from the oldest, with an error for each damaged record.
@@ -162,70 +206,31 @@ impl AuthorityDirectory {
         Ok(records)
     }
 
-    /// Revokes every certificate that the present authority has issued for `name`.
-    pub fn revoke_name(&self, name: &str) -> Result<Revocation, Error> {
-        let authority = self.load_authority()?;
-        let paths = self.list_paths(name)?;
-        if paths.is_empty() {
-            return Err(Error::UnknownName(name.to_owned()));
-        }
-        let certificates = paths.iter().map(|path| read_certificate(path));
-        let mut certificates = certificates.collect::<Result<Vec<_>, _>>()?;
-        certificates.retain(|certificate| authority.has_issued(certificate));
-        let count = paths.len() - certificates.len();
-        let warning = Error::EarlierAuthority {
-            name: name.to_owned(),
-            count,
-        };
-        if certificates.is_empty() {
-            return Err(warning);
-        }
-        Ok(Revocation {
-            warning: (count > 0).then_some(warning),
-            ..self.revoke(&authority, &certificates)?
-        })
-    }
-
-    /// Revokes the certificate in the file at `path`.
-    pub fn revoke_file(&self, path: &Path) -> Result<Revocation, Error> {
-        self.revoke(&self.load_authority()?, &[read_certificate(path)?])
-    }
-
-    fn revoke(
-        &self,
-        authority: &Authority,
-        certificates: &[CertificateDer<'_>],
-    ) -> Result<Revocation, Error> {
-        // Peers do not look for their trust anchor in a revocation list.
-        if certificates.contains(authority.certificate()) {
-            return Err(Error::OwnCertificate);
-        }
-        let path = self.get_list_path();
-        let convert_error = |error| Error::ExtendList(path.clone(), error);
-        let (mut own, mut others) = (Vec::new(), Vec::new());
-        for list in read_lists(&path)? {
-            match authority.has_signed_list(&list).map_err(convert_error)? {
-                true => own.push(list),
-                false => others.push(list),
+    /// Fails if another vehicle has an address of `networks` in a certificate or a grant that is in force.
+    fn reserve_networks(&self, name: &str, networks: Vec<IpNet>) -> Result<Assignment, Error> {
+        let now = UnixTime::now();
+        let holders = self.list_earlier_holders(name, &networks, now)?;
+        if !networks.is_empty() {
+            for (other_name, path, others) in self.list_reservations()? {
+                if let Some((network, other_network)) =
+                    find_overlap(&networks, &others).filter(|_| other_name != name)
+                {
+                    return Err(Error::Reserved {
+                        network,
+                        other_network,
+                        other_name,
+                        path,
+                    });
+                }
             }
         }
-        // A new list would reinstate whatever the missing one revokes.
-        if own.is_empty() {
-            return Err(Error::MissingList(path));
-        }
-        let list = authority
-            .sign_revocation_list(&own, certificates)
-            .map_err(convert_error)?;
-        let mut change = Change::default();
-        change.stage_file(
-            path,
-            &(list + &encode_revocation_lists(&others)),
-            PUBLIC_MODE,
-        )?;
-        Ok(Revocation {
-            change,
-            certificate_count: certificates.len(),
-            warning: None,
+        let starts = holders
+            .iter()
+            .map(|record| record.not_before)
+            .filter(|time| *time < now);
+        Ok(Assignment {
+            networks,
+            predecessor_start_s: starts.max().map_or(0, |time| time.as_secs()),
         })
     }
 
@@ -243,13 +248,7 @@ impl AuthorityDirectory {
         for record in self.list()? {
             // A damaged record may hold any network.
             let record = record?;
-            let overlap = networks.iter().find_map(|network| {
-                let other = record
-                    .networks
-                    .iter()
-                    .find(|other| overlaps(network, other))?;
-                Some((*network, *other))
-            });
+            let overlap = find_overlap(networks, &record.networks);
             match overlap.filter(|_| record.name != name) {
                 Some((network, other_network)) if record.is_in_force(now) => {
                     return Err(Error::Overlap {
@@ -272,10 +271,29 @@ impl AuthorityDirectory {
         name: &str,
         certificate_pem: &str,
     ) -> Result<(), Error> {
-        let records = self.path.join(ISSUED_DIRECTORY).join(name);
-        fs_err::create_dir_all(&records)?;
-        let record = records.join(format!("{:016x}.pem", rand::random::<u64>()));
+        create_directory(&self.path.join(ISSUED_DIRECTORY).join(name))?;
+        let record = self.build_record_path(name, &generate_record_id());
         change.stage_file(record, certificate_pem, PUBLIC_MODE)
+    }
+
+    /// Excludes the server's other requests for the valid `name`.
+    fn lock_name(&self, name: &str) -> Result<fs_err::File, Error> {
+        check_name(Role::Vehicle, name)?;
+        let path = self.path.join(ISSUED_DIRECTORY).join(name);
+        create_directory(&path)?;
+        let lock = fs_err::File::open(path)?;
+        lock.lock()?;
+        Ok(lock)
+    }
+
+    /// A damaged record must not prevent its vehicle's renewal, so it is left out.
+    fn read_own_records(&self, name: &str, revoked: &RevokedSet) -> Result<Vec<Record>, Error> {
+        let paths = self.list_paths(name)?.into_iter();
+        Ok(paths.flat_map(|path| Record::read(path, revoked)).collect())
+    }
+
+    fn build_record_path(&self, name: &str, record_id: &str) -> PathBuf {
+        (self.path.join(ISSUED_DIRECTORY).join(name)).join(format!("{record_id}.pem"))
     }
 
     fn stage_pair(
@@ -322,10 +340,16 @@ impl AuthorityDirectory {
         Ok(paths)
     }
 
-    fn load_authority(&self) -> Result<Authority, Error> {
-        let [certificate, key] = self.get_pair_paths(None).map(fs_err::read_to_string);
-        Authority::from_pem(&certificate?, &key?)
-            .map_err(|error| Error::InvalidAuthority(self.path.clone(), error))
+    pub(crate) fn load_signers(&self) -> Result<Signers, Error> {
+        let default_path = || self.build_path(AUTHORITY_NAME, "key");
+        Signers::load(
+            &self.path,
+            self.root_key_path.clone().unwrap_or_else(default_path),
+        )
+    }
+
+    pub(crate) fn load_issuer(&self) -> Result<Issuer, Error> {
+        self.load_signers()?.into_issuer(&self.get_list_path())
     }
 
     fn find_existing_file(&self, name: &str) -> Option<PathBuf> {
@@ -355,6 +379,35 @@ fn select_networks(request: &IssueRequest, earlier: &[Record]) -> Result<Vec<IpN
     Ok(networks)
 }
 
-fn is_pem_file(path: &Path) -> bool {
-    path.extension() == Some("pem".as_ref())
+fn check_name(role: Role, name: &str) -> Result<(), Error> {
+    if name.eq_ignore_ascii_case(AUTHORITY_NAME) {
+        return Err(Error::ReservedName(name.to_owned()));
+    }
+    Ok(trenza::pki::check_name(role, name)?)
+}
+
+/// A period that begins after those of the `earlier` certificates, and of the predecessor of `assignment`.
+fn compute_validity(
+    earlier: &[Record],
+    assignment: &Assignment,
+    validity: Duration,
+) -> Result<Range<SystemTime>, Error> {
+    let now = Duration::from_secs(UnixTime::now().as_secs());
+    let not_before = (earlier.iter().map(|record| record.not_before.as_secs()))
+        .chain([assignment.predecessor_start_s])
+        .map(|time_s| Duration::from_secs(time_s.saturating_add(1)))
+        // A certificate that was issued under a wrong clock must not postpone this one.
+        .filter(|time| *time <= now)
+        .fold(now.saturating_sub(CLOCK_TOLERANCE), Duration::max);
+    let not_after = (UNIX_EPOCH + now).checked_add(validity);
+    Ok(UNIX_EPOCH + not_before..not_after.ok_or(PkiError::InvalidValidity)?)
+}
+
+fn find_overlap(networks: &[IpNet], others: &[IpNet]) -> Option<(IpNet, IpNet)> {
+    (networks.iter()).find_map(|network| {
+        Some((
+            *network,
+            *others.iter().find(|other| overlaps(network, other))?,
+        ))
+    })
 }

@@ -26,6 +26,36 @@ pub enum Error {
          has that authority"
     )]
     EarlierAuthority { name: String, count: usize },
+    #[error(
+        "the root signed {count} certificate(s) for name {name:?}, which can no longer be renewed, but stay valid \
+         until they are revoked with the root's key"
+    )]
+    OfflineRoot { name: String, count: usize },
+    #[error("every intermediate authority in {} has expired or is revoked, and the root's key is absent", .0.display())]
+    NoIssuer(PathBuf),
+    #[error("name {0:?} has a certificate that is not a vehicle's")]
+    NotVehicle(String),
+    #[error("name {0:?} has no certificate that has expired and is not revoked")]
+    NotExpired(String),
+    #[error("the token is malformed; expected the line that `trenza cert token` printed")]
+    MalformedToken,
+    #[error("{} is damaged", .0.display())]
+    InvalidGrant(PathBuf, #[source] serde_json::Error),
+    #[error("the authority's certificates or revocation lists are unusable")]
+    Tls(#[source] rustls::Error),
+    #[error(
+        "network {network} overlaps {other_network}, which {} reserves for vehicle {other_name:?}; choose another \
+         network, or first revoke that name",
+        path.display()
+    )]
+    Reserved {
+        network: IpNet,
+        other_network: IpNet,
+        other_name: String,
+        path: PathBuf,
+    },
+    #[error(transparent)]
+    Denied(#[from] Denial),
     #[error("the certificate is the authority's own; remove it from every ca file instead")]
     OwnCertificate,
     #[error("network {0} needs the role vehicle")]
@@ -61,4 +91,31 @@ pub enum Error {
     Signing(#[from] PkiError),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+/// Why the server refuses a request. The client gets the message.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+#[expect(missing_docs, reason = "each variant's message describes it")]
+pub enum Denial {
+    #[error("the token is missing, unknown or withdrawn")]
+    UnknownToken,
+    #[error("the token has expired")]
+    ExpiredToken,
+    #[error("the token was already used with another key")]
+    UsedToken,
+    #[error("the body is not a base64 PKCS #10 request with a valid signature")]
+    MalformedRequest,
+    #[error("the request's key has an unsupported algorithm")]
+    UnsupportedKey,
+    #[error("the TLS client certificate is not a valid one of a vehicle: {0}")]
+    Certificate(rustls::Error),
+    #[error("the TLS client certificate has no valid vehicle name")]
+    InvalidName,
+    #[error(
+        "the certificate has expired; an operator can allow one renewal with `trenza cert renewal --late`"
+    )]
+    Expired,
+    #[error("the vehicle has reached its limit of renewals in 24 hours")]
+    TooManyRenewals,
 }

@@ -1,32 +1,31 @@
 //! Invariant: a running process never reads half of a file, and no file changes before all of a request's
 //! new contents are durable.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use serde::Serialize;
 use tempfile::NamedTempFile;
 use trenza::CredentialFiles;
 
 use crate::Error;
 
-pub(crate) const PRIVATE_MODE: u32 = 0o600;
-pub(crate) const PUBLIC_MODE: u32 = 0o644;
+/// The permissions of a file with a secret.
+pub const PRIVATE_MODE: u32 = 0o600;
+/// The permissions of any other file.
+pub const PUBLIC_MODE: u32 = 0o644;
 
 /// New contents of files, under temporary names. Dropping it changes nothing.
 #[derive(Default)]
 #[must_use = "nothing changes until `commit`"]
-pub struct Change(Vec<(PathBuf, NamedTempFile)>);
+pub struct Change(Vec<(PathBuf, Option<NamedTempFile>)>);
 
 impl Change {
-    pub(crate) fn stage_file(
-        &mut self,
-        path: PathBuf,
-        content: &str,
-        mode: u32,
-    ) -> Result<(), Error> {
+    /// Writes `content` durably, under a temporary name beside `path`.
+    pub fn stage_file(&mut self, path: PathBuf, content: &str, mode: u32) -> Result<(), Error> {
         let write = || {
             let mut file = NamedTempFile::new_in(get_directory(&path))?;
             file.write_all(content.as_bytes())?;
@@ -35,8 +34,23 @@ impl Change {
             file.as_file().sync_all().map(|()| file)
         };
         let file = write().map_err(|error| Error::Write(path.clone(), error))?;
-        self.0.push((path, file));
+        self.0.push((path, Some(file)));
         Ok(())
+    }
+
+    pub(crate) fn stage_json(
+        &mut self,
+        path: PathBuf,
+        value: &impl Serialize,
+        mode: u32,
+    ) -> Result<(), Error> {
+        let json = serde_json::to_string(value).map_err(io::Error::other)?;
+        self.stage_file(path, &(json + "\n"), mode)
+    }
+
+    /// Makes the commit remove the existing file at `path`.
+    pub fn stage_removal(&mut self, path: PathBuf) {
+        self.0.push((path, None));
     }
 
     /// Renames the files in order. The process should not end meanwhile, since that could leave a new key
@@ -44,8 +58,11 @@ impl Change {
     pub fn commit(self) -> Result<(), Error> {
         for (path, file) in self.0 {
             let replace = || {
-                file.persist(&path)?;
-                std::fs::File::open(get_directory(&path))?.sync_all()
+                match file {
+                    Some(file) => drop(file.persist(&path)?),
+                    None => std::fs::remove_file(&path)?,
+                }
+                sync_parent(&path)
             };
             replace().map_err(|error| Error::Write(path, error))?;
         }
@@ -54,13 +71,46 @@ impl Change {
 }
 
 fn get_directory(path: &Path) -> &Path {
-    path.parent().unwrap_or(Path::new("."))
+    (path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty()))
+    .unwrap_or(Path::new("."))
+}
+
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
+    std::fs::File::open(get_directory(path))?.sync_all()
+}
+
+/// Creates the directory durably, unless it exists.
+pub(crate) fn create_directory(path: &Path) -> Result<(), Error> {
+    if !path.is_dir() {
+        create_directory(get_directory(path))?;
+        fs_err::create_dir_all(path)?;
+        sync_parent(path)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn is_pem_file(path: &Path) -> bool {
+    path.extension() == Some("pem".as_ref())
+}
+
+/// There is at least one.
+pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let text = fs_err::read_to_string(path)?;
+    let certificates =
+        CertificateDer::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes());
+    match certificates.collect::<Result<Vec<_>, _>>() {
+        Ok(certificates) if certificates.is_empty() => {
+            Err(rustls::pki_types::pem::Error::NoItemsFound)
+        }
+        result => result,
+    }
+    .map_err(|error| Error::InvalidPem(path.to_owned(), error))
 }
 
 pub(crate) fn read_certificate(path: &Path) -> Result<CertificateDer<'static>, Error> {
-    let text = fs_err::read_to_string(path)?;
-    CertificateDer::from_pem_slice(text.trim_start_matches('\u{feff}').as_bytes())
-        .map_err(|error| Error::InvalidPem(path.to_owned(), error))
+    Ok(read_certificates(path)?.remove(0))
 }
 
 pub(crate) fn read_lists(path: &Path) -> Result<Vec<CertificateRevocationListDer<'static>>, Error> {

@@ -2,9 +2,10 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ipnet::IpNet;
-use rustls::pki_types::UnixTime;
+use rustls::pki_types::{CertificateDer, UnixTime};
 use trenza::PeerIdentity;
 use trenza::pki::{self, Role};
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
@@ -12,6 +13,10 @@ use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 use crate::Error;
 use crate::files::{read_certificate, read_lists};
 use crate::networks::read_networks;
+
+/// Begins the line of explanatory text (RFC 7468 section 5.2) before a renewed certificate. The serial number
+/// of the certificate that obtained it follows, and then the Unix time of the renewal.
+const ORIGIN_PREFIX: &str = "Obtained-With: ";
 
 /// A certificate that the directory's present or an earlier authority has issued.
 #[derive(Clone, Debug)]
@@ -33,6 +38,10 @@ pub struct Record {
     pub not_after: UnixTime,
     /// Whether the directory's revocation lists have it.
     pub is_revoked: bool,
+    /// The serial number of the certificate with which its owner obtained it from the server.
+    pub obtained_with: Option<String>,
+    /// When that was.
+    pub renewal_time: Option<UnixTime>,
 }
 
 /// The encoded issuer and serial number of each revoked certificate.
@@ -71,7 +80,16 @@ impl Record {
             parsed.issuer().as_raw().to_vec(),
             parsed.serial.to_bytes_be(),
         );
+        let text = fs_err::read_to_string(&path)?;
+        let origin = text
+            .lines()
+            .next()
+            .and_then(|line| line.strip_prefix(ORIGIN_PREFIX)?.split_once(' '));
+        let renewal_time_s = origin.and_then(|(_, time)| time.parse().ok());
         Ok(Self {
+            obtained_with: origin.map(|(serial_number, _)| serial_number.to_owned()),
+            renewal_time: renewal_time_s
+                .map(|time_s| UnixTime::since_unix_epoch(Duration::from_secs(time_s))),
             path,
             name: identity.name().to_owned(),
             role: pki::find_role(&identity.certificates[0]),
@@ -87,4 +105,19 @@ impl Record {
     pub fn is_in_force(&self, time: UnixTime) -> bool {
         !self.is_revoked && self.not_after >= time
     }
+}
+
+pub(crate) fn encode_origin(serial_number: &str) -> String {
+    format!(
+        "{ORIGIN_PREFIX}{serial_number} {}\n",
+        UnixTime::now().as_secs()
+    )
+}
+
+/// In the format of [`Record::serial_number`].
+pub(crate) fn find_serial_number(certificate: &CertificateDer<'_>) -> Option<String> {
+    Some(format!(
+        "{:X}",
+        X509Certificate::from_der(certificate).ok()?.1.serial
+    ))
 }

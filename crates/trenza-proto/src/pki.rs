@@ -8,7 +8,7 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
     BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
-    PublicKeyData, RevokedCertParams, SanType, SerialNumber,
+    PublicKeyData, RevokedCertParams, SanType, SerialNumber, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName};
@@ -18,11 +18,11 @@ use x509_parser::asn1_rs::Oid;
 use x509_parser::prelude::{CertificateRevocationList, FromDer};
 
 use crate::crypto::derive_key;
-use crate::identity::parse_certificate;
+use crate::identity::{PeerIdentity, parse_certificate};
 use crate::tls::revocation::{
     RevocationList, find_subject_key_id, has_issued, has_valid_signature,
 };
-use crate::tls::{CONNECTOR_USAGE_ARCS, Credentials};
+use crate::tls::{CERTIFICATE_SERVER_USAGE_ARCS, CONNECTOR_USAGE_ARCS, Credentials};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_VALIDITY: Duration = DAY.saturating_mul(20 * 365);
@@ -63,6 +63,9 @@ pub enum PkiError {
         "the authority's name {0:?} repeats an attribute, which is not supported; sign with the tool that made it"
     )]
     UnsupportedName(String),
+    /// The authority's certificate forbids intermediate authorities.
+    #[error("the path length constraint of authority {0:?} allows no intermediate authority")]
+    PathLength(String),
     /// A certificate or revocation list is malformed or has another issuer.
     #[error("the {0} was not issued by this authority")]
     UnknownIssuer(&'static str),
@@ -116,9 +119,7 @@ impl Authority {
         not_after: SystemTime,
         seed: Option<[u8; 32]>,
     ) -> Result<Self, PkiError> {
-        let mut parameters = build_parameters(name, not_before, not_after)?;
-        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let parameters = build_authority_parameters(name, not_before..not_after, 1)?;
         let key = generate_key(seed, name)?;
         let authority = Self::from_pem(&parameters.self_signed(&key)?.pem(), &key.serialize_pem())?;
         Ok(Self { seed, ..authority })
@@ -192,23 +193,88 @@ impl Authority {
         validity: Range<SystemTime>,
         uris: &[String],
     ) -> Result<Issued, PkiError> {
-        check_name(role, name)?;
+        self.issue_with_new_key(&build_role_parameters(role, name, validity, uris)?, name)
+    }
+
+    /// A certificate, as PEM, for the `SubjectPublicKeyInfo` in `public_key`. The caller must have checked
+    /// that its owner has the private key.
+    pub fn certify_key(
+        &self,
+        role: Role,
+        name: &str,
+        validity: Range<SystemTime>,
+        uris: &[String],
+        public_key: &[u8],
+    ) -> Result<String, PkiError> {
+        let mut parameters = build_role_parameters(role, name, validity, uris)?;
+        // The default depends only on the key, which a renewal may keep.
+        parameters.serial_number = Some(
+            (rand::random::<u128>() >> 2 | 1 << 126)
+                .to_be_bytes()
+                .to_vec()
+                .into(),
+        );
+        let key = SubjectPublicKeyInfo::from_der(public_key)?;
+        Ok(parameters.signed_by(&key, &self.issuer)?.pem())
+    }
+
+    /// A new key and a certificate for an EST server with the DNS names and IP addresses `hosts`.
+    pub fn issue_server(
+        &self,
+        hosts: Vec<String>,
+        validity: Range<SystemTime>,
+    ) -> Result<Issued, PkiError> {
+        let name = "Trenza certificate server";
         let mut parameters = build_parameters(name, validity.start, validity.end)?;
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        parameters.extended_key_usages = vec![match role {
-            Role::Gateway => ExtendedKeyUsagePurpose::ServerAuth,
-            Role::Vehicle => ExtendedKeyUsagePurpose::ClientAuth,
-            Role::Connector => ExtendedKeyUsagePurpose::Other(CONNECTOR_USAGE_ARCS.to_vec()),
-        }];
-        if role == Role::Gateway {
-            parameters.subject_alt_names =
-                CertificateParams::new([name.to_owned()])?.subject_alt_names;
+        parameters.extended_key_usages = vec![
+            ExtendedKeyUsagePurpose::ServerAuth,
+            ExtendedKeyUsagePurpose::Other(CERTIFICATE_SERVER_USAGE_ARCS.to_vec()),
+        ];
+        parameters.subject_alt_names = CertificateParams::new(hosts)?.subject_alt_names;
+        self.issue_with_new_key(&parameters, name)
+    }
+
+    /// A new key and the certificate of an authority below this one.
+    pub fn issue_intermediate(&self, validity: Range<SystemTime>) -> Result<Issued, PkiError> {
+        let name = format!("Trenza intermediate CA {:08x}", rand::random::<u32>());
+        let mut parameters = build_authority_parameters(&name, validity, 0)?;
+        parameters.use_authority_key_identifier_extension = true;
+        self.issue_with_new_key(&parameters, &name)
+    }
+
+    /// If the authority's certificate allows no intermediate authority, returns one that does, as PEM. It has
+    /// the same name, key and validity. Peers need not get it, because they ignore a trust anchor's constraints.
+    pub fn extend_path_length(&self) -> Result<Option<String>, PkiError> {
+        let old =
+            parse_certificate(&self.certificate).ok_or(rcgen::Error::CouldNotParseCertificate)?;
+        let constraints = old.basic_constraints().ok().flatten();
+        if constraints.is_none_or(|constraints| constraints.value.path_len_constraint != Some(0)) {
+            return Ok(None);
         }
-        for uri in uris {
-            let uri = uri.as_str().try_into()?;
-            parameters.subject_alt_names.push(SanType::URI(uri));
-        }
+        let name = PeerIdentity::new(vec![self.certificate.clone()])
+            .name()
+            .to_owned();
+        let [start, end] = [old.validity().not_before, old.validity().not_after]
+            .map(|time| time.to_datetime().into());
+        let new =
+            build_authority_parameters(&name, start..end, 1)?.self_signed(self.issuer.key())?;
+        let is_equivalent = parse_certificate(new.der()).is_some_and(|new| {
+            new.subject().as_raw() == old.issuer().as_raw()
+                && new.extensions().len() == old.extensions().len()
+                && find_subject_key_id(&new) == find_subject_key_id(&old)
+        });
+        is_equivalent
+            .then(|| Some(new.pem()))
+            .ok_or(PkiError::PathLength(name))
+    }
+
+    fn issue_with_new_key(
+        &self,
+        parameters: &CertificateParams,
+        name: &str,
+    ) -> Result<Issued, PkiError> {
         let key = generate_key(self.seed, name)?;
         Ok(Issued {
             certificate_pem: parameters.signed_by(&key, &self.issuer)?.pem(),
@@ -364,6 +430,42 @@ fn generate_key(seed: Option<[u8; 32]>, name: &str) -> Result<KeyPair, rcgen::Er
     let key = Ed25519KeyPair::from_seed_unchecked(&derive_key::<32>(&seed, name.as_bytes()));
     let document = key.ok().and_then(|key| key.to_pkcs8v1().ok());
     KeyPair::try_from(document.ok_or(rcgen::Error::CouldNotParseKeyPair)?.as_ref())
+}
+
+fn build_role_parameters(
+    role: Role,
+    name: &str,
+    validity: Range<SystemTime>,
+    uris: &[String],
+) -> Result<CertificateParams, PkiError> {
+    check_name(role, name)?;
+    let mut parameters = build_parameters(name, validity.start, validity.end)?;
+    parameters.use_authority_key_identifier_extension = true;
+    parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    parameters.extended_key_usages = vec![match role {
+        Role::Gateway => ExtendedKeyUsagePurpose::ServerAuth,
+        Role::Vehicle => ExtendedKeyUsagePurpose::ClientAuth,
+        Role::Connector => ExtendedKeyUsagePurpose::Other(CONNECTOR_USAGE_ARCS.to_vec()),
+    }];
+    if role == Role::Gateway {
+        parameters.subject_alt_names = CertificateParams::new([name.to_owned()])?.subject_alt_names;
+    }
+    for uri in uris {
+        let uri = uri.as_str().try_into()?;
+        parameters.subject_alt_names.push(SanType::URI(uri));
+    }
+    Ok(parameters)
+}
+
+fn build_authority_parameters(
+    name: &str,
+    validity: Range<SystemTime>,
+    path_length: u8,
+) -> Result<CertificateParams, PkiError> {
+    let mut parameters = build_parameters(name, validity.start, validity.end)?;
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(path_length));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(parameters)
 }
 
 fn build_parameters(

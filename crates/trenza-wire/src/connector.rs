@@ -56,6 +56,8 @@ pub enum GatewayRequest {
     Watch(WatchOptions),
     /// The stream is the connection's [`ControlStream`](crate::protocol::ControlStream).
     Control,
+    /// The gateway sends its certificate server's revocation lists, and every later one.
+    Revocations,
     /// The rest of the stream is that of a vehicle's stream.
     Relay(RelayHeader),
 }

@@ -79,6 +79,14 @@ pub enum Request {
     /// The feed was timely at this [`uptime_ms`](crate::status::VehicleReport::uptime_ms) of the
     /// agent `instance`.
     Heartbeat { instance: u32, uptime_ms: u64 },
+    /// The gateway sends the revocation lists whose digests are not `known`, and every later one, in at most
+    /// `class`. One without a certificate server aborts the stream.
+    Revocations {
+        known: Vec<String>,
+        class: ClassName,
+    },
+    /// The stream carries the vehicle's TLS connection to the certificate server.
+    Renewal { class: ClassName },
     /// The agent has finished with the connection. The gateway closes it once it has also passed
     /// on everything that it received, which an earlier close by the agent would discard.
     Retire,

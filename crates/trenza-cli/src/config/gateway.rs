@@ -28,6 +28,8 @@ pub struct GatewayConfig {
     pub metrics_listen: Option<SocketAddr>,
     /// The nodes of the fleet view. Without it, they are those in the state directory's `nodes.json`.
     pub peers: Option<Vec<HostPort>>,
+    /// Where `trenza cert serve` listens.
+    pub certificate_server: Option<HostPort>,
     pub qlog_directory: Option<PathBuf>,
     pub upload_store: Option<StoreLocation>,
     #[serde(default = "get_default_drain_timeout")]

@@ -18,6 +18,7 @@ use super::errors::{find_refusal, log_error};
 use super::plain_receiver::PlainReceiver;
 use super::streams::StreamRequest;
 use super::tunnel::Tunnel;
+use crate::certificates::receive_lists;
 use crate::config::{Name, Protocol};
 
 /// Serves `connection` until it closes.
@@ -53,6 +54,9 @@ async fn serve_stream(
         }
         GatewayRequest::Control => {
             match Box::pin(export_states(&context.services, stream)).await? {}
+        }
+        GatewayRequest::Revocations => {
+            match Box::pin(receive_lists(&context.revocations, stream)).await? {}
         }
         GatewayRequest::Relay(header) => header,
     };

@@ -44,6 +44,8 @@ struct Session {
     announcement_task: Mutex<Option<AbortOnDropHandle<()>>>,
     /// They serve control streams, and are not among `streams` because they must not delay a `Retire`.
     control_tasks: Mutex<Vec<AbortOnDropHandle<()>>>,
+    /// Sends revocation lists, and must not delay a `Retire` either.
+    revocation_task: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
 /// Serves `connection` until it closes or the agent retires it.
@@ -55,6 +57,16 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         .is_some_and(|identity| node.cluster.is_peer(identity))
     {
         return node.cluster.serve_peer(connection);
+    }
+    if let Some(identity) = identity
+        .as_ref()
+        .filter(|each| node.certificates.is_late(each))
+    {
+        return Box::pin(
+            node.certificates
+                .serve_late_connection(identity.name(), connection),
+        )
+        .await;
     }
     let Some(name) = identity.and_then(|identity| Name::from_vehicle(&identity).ok()) else {
         let reason = "the certificate has no valid vehicle name";
@@ -68,6 +80,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         plain_service: Mutex::default(),
         announcement_task: Mutex::default(),
         control_tasks: Mutex::default(),
+        revocation_task: Mutex::default(),
         limits: node.fleet.register_connection(name.as_str()),
         node,
         connection,
@@ -129,6 +142,22 @@ impl Session {
             Ok(Request::Control { class }) => {
                 self.apply_class(&mut stream, class);
                 return self.start_control_stream(stream);
+            }
+            Ok(Request::Revocations { known, class }) => {
+                let serve =
+                    Arc::clone(&self.node.certificates).serve_lists(known, class.into(), stream);
+                *self.revocation_task.lock().unwrap() =
+                    Some(AbortOnDropHandle::new(tokio::spawn(serve)));
+                return;
+            }
+            Ok(Request::Renewal { class }) => {
+                let name = &self.limits.vehicle.name;
+                Box::pin(
+                    self.node
+                        .certificates
+                        .relay_renewal(name, class.into(), &mut stream),
+                )
+                .await
             }
             Ok(Request::Retire) => {
                 self.streams.close();

@@ -46,6 +46,10 @@ const CREDENTIALS: &[Definition<CredentialStatus>] = &[
     ("certificate_remaining_seconds", Gauge, "Time until this process's certificate expires", |c| c.expires_in_s as f64),
     ("certificate_expiring_peers", Gauge, "Connected peers whose certificates expire soon", |c| c.expiring_peer_count as f64),
     ("certificate_refusals", Counter, "Handshakes in which a client's certificate was refused", |c| c.refusal_count as f64),
+    ("certificate_revocations", Gauge, "Certificates in the revocation lists in force", |c| c.revoked_count as f64),
+    ("certificate_renewals", Counter, "Renewals of an agent's certificate", |c| c.renewal.as_ref().map_or(0.0, |r| r.renewal_count as f64)),
+    ("certificate_renewal_failures", Counter, "Failed attempts at such a renewal", |c| c.renewal.as_ref().map_or(0.0, |r| r.failure_count as f64)),
+    ("certificate_server_unreachable", Gauge, "1 if a gateway's latest poll of its certificate_server failed", |c| c.certificate_server.as_ref().is_some_and(|s| s.last_error.is_some()).into()),
     ("system_clock_ignored", Gauge, "1 if the system clock is implausible", |c| c.ignores_system_clock.into()),
 ];
 

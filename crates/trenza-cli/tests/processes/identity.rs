@@ -1,8 +1,10 @@
 //! `trenza cert` and `trenza check`, and revocation and rotation on running processes.
 
+mod enrolment;
 mod files;
 mod formats;
 mod reload;
+mod renewal;
 mod revocation;
 mod roles;
 

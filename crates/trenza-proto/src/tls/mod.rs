@@ -1,6 +1,7 @@
 //! TLS configurations: TLS 1.3 with mutual authentication and resumption, without 0-RTT.
 
 pub(crate) mod revocation;
+mod revocation_bundle;
 mod server;
 mod ticket_store;
 mod ticketer;
@@ -19,11 +20,12 @@ use rustls::{ClientConfig, Error, ServerConfig};
 
 use crate::crypto::AES_128_GCM_SUITE;
 pub use revocation::{encode_pem_sections, encode_revocation_lists, is_self_signed};
+pub use revocation_bundle::RevocationBundle;
 pub use server::ServerTls;
 use ticket_store::TicketStore;
 use ticketer::Ticketer;
 #[cfg(feature = "pki")]
-pub(crate) use verifier::CONNECTOR_USAGE_ARCS;
+pub(crate) use verifier::{CERTIFICATE_SERVER_USAGE_ARCS, CONNECTOR_USAGE_ARCS};
 pub use verifier::{PeerRoles, PeerVerifier, VerifierContext};
 
 /// The application protocol that both configurations name by default.

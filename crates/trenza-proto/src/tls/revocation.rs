@@ -159,6 +159,20 @@ impl RevocationList {
         self.has_same_issuer(previous) && previous.entries.iter().all(is_settled)
     }
 
+    /// Whether `other` adds neither an entry nor a later time to this list. No two lists supersede each other.
+    pub(super) fn supersedes(&self, other: &Self) -> bool {
+        self.replaces(other) && (self.is_later_than(other) || !other.replaces(self))
+    }
+
+    /// Whether the lists differ only in their signatures.
+    pub(super) fn is_equivalent_to(&self, other: &Self) -> bool {
+        self.signed_data == other.signed_data
+    }
+
+    pub(super) fn list_serial_numbers(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        (self.entries.keys()).map(|serial| (&self.issuer_name[..], &serial[..]))
+    }
+
     fn has_same_issuer(&self, other: &Self) -> bool {
         self.issuer_name == other.issuer_name
             && self.issuer_key == other.issuer_key

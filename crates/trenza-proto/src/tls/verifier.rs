@@ -1,5 +1,6 @@
 //! Verification of a peer's chain, also outside a handshake.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,11 +16,12 @@ use rustls::{
     PeerIncompatible, RootCertStore, SignatureScheme,
 };
 use webpki::{EndEntityCert, KeyUsage, VerifiedPath};
+use x509_parser::asn1_rs::Oid;
 
 use super::revocation::{RevocationList, find_revoked_authorities, remove_lifted_holds};
 use super::{Credentials, build_provider};
-use crate::Side;
 use crate::identity::{find_expiry, list_server_names, parse_certificate};
+use crate::{PeerIdentity, Side};
 
 /// The extended key usage of a connector. Its last seven arcs are a random GUID, under the arc
 /// that Microsoft reserves for identifiers that are generated without registration.
@@ -33,6 +35,8 @@ const CONNECTOR_USAGE: &[u8] = &[
     0x82, 0xa0, 0x6d, 0x81, 0x9d, 0x6e, 0x82, 0xc2, 0x78, 0x86, 0xd4, 0xf6, 0x6a, 0x82, 0xad, 0x9b,
     0x1f,
 ];
+/// id-kp-cmcRA, which authorizes an EST server whatever its name (RFC 7030 section 3.6.1).
+pub(crate) const CERTIFICATE_SERVER_USAGE_ARCS: [u64; 9] = [1, 3, 6, 1, 5, 5, 7, 3, 28];
 /// The DER encoding of id-kp-serverAuth, 1.3.6.1.5.5.7.3.1 (RFC 5280 section 4.2.1.12).
 const SERVER_AUTH_USAGE: &[u8] = &[0x2b, 6, 1, 5, 5, 7, 3, 1];
 /// The DER encoding of id-kp-clientAuth, 1.3.6.1.5.5.7.3.2.
@@ -63,6 +67,11 @@ pub trait VerifierContext: TimeProvider {
     /// accepts it if it is also valid at the time that the server states.
     fn get_earliest_time(&self) -> Option<UnixTime> {
         None
+    }
+
+    /// Whether the vehicle `identity` may complete a handshake although its certificate has expired.
+    fn admits_expired_client(&self, _identity: &PeerIdentity) -> bool {
+        false
     }
 
     /// Reports that a handshake has failed because of the client's `certificate`.
@@ -138,6 +147,15 @@ impl PeerVerifier {
         .map(|time_s| UnixTime::since_unix_epoch(Duration::from_secs(time_s)))
     }
 
+    /// The number of certificates that the revocation lists have.
+    pub fn count_revocations(&self) -> usize {
+        let entries = self
+            .revocation_lists
+            .iter()
+            .flat_map(RevocationList::list_serial_numbers);
+        HashSet::<_>::from_iter(entries).len()
+    }
+
     /// The current time, if a context vouches for it.
     pub(super) fn get_reliable_time(&self) -> Option<UnixTime> {
         let context = self.context.as_ref()?;
@@ -149,6 +167,48 @@ impl PeerVerifier {
     /// Checks that `chain` is valid for a vehicle at `now`.
     pub fn verify_vehicle(&self, chain: &[CertificateDer<'_>], now: UnixTime) -> Result<(), Error> {
         self.verify_chain(chain, CLIENT_AUTH_USAGE, now)
+    }
+
+    /// Checks that `chain` is valid at `now` for a certificate server, which a gateway's is not.
+    pub fn verify_certificate_server(
+        &self,
+        chain: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        self.verify_chain(chain, SERVER_AUTH_USAGE, now)?;
+        let has_usage = || {
+            let usage = Oid::from(&CERTIFICATE_SERVER_USAGE_ARCS).ok()?;
+            let certificate = parse_certificate(chain.first()?)?;
+            (certificate
+                .extended_key_usage()
+                .ok()??
+                .value
+                .other
+                .contains(&usage))
+            .then_some(())
+        };
+        has_usage().ok_or(CertificateError::InvalidPurpose.into())
+    }
+
+    /// As [`Self::verify_vehicle`], except that the context may admit an expired certificate.
+    fn verify_admitted_vehicle(
+        &self,
+        chain: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        let result = self.verify_vehicle(chain, now);
+        if let (
+            Err(Error::InvalidCertificate(CertificateError::ExpiredContext { .. })),
+            Some(context),
+        ) = (&result, &self.context)
+        {
+            let identity =
+                PeerIdentity::new(chain.iter().map(|der| der.clone().into_owned()).collect());
+            if context.admits_expired_client(&identity) {
+                return self.verify_vehicle(chain, identity.not_after);
+            }
+        }
+        result
     }
 
     /// Checks that `chain` is valid for a gateway called `name` at `now`.
@@ -191,7 +251,7 @@ impl PeerVerifier {
     pub fn verify_client(&self, chain: &[CertificateDer<'_>], now: UnixTime) -> Result<(), Error> {
         match self.roles {
             PeerRoles::VehicleToGateway => self.verify_vehicle(chain, now),
-            PeerRoles::Cluster => (self.verify_vehicle(chain, now))
+            PeerRoles::Cluster => (self.verify_admitted_vehicle(chain, now))
                 .or_else(|error| self.verify_cluster_node(chain, now).or(Err(error))),
             PeerRoles::GatewayToConnector => self.verify_chain(chain, SERVER_AUTH_USAGE, now),
         }

@@ -19,6 +19,40 @@ pub struct CredentialStatus {
     pub refusal_count: u64,
     /// The latest of those clients, newest first.
     pub refused_peers: Vec<RefusedPeer>,
+    /// Certificates in the revocation lists in force.
+    #[serde(default)]
+    pub revoked_count: usize,
+    /// The time since a known authority signed the latest of those lists.
+    pub revocation_list_age_s: Option<u64>,
+    /// Only an agent has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub renewal: Option<RenewalStatus>,
+    /// Only a gateway with `certificate_server` has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certificate_server: Option<CertificateServerStatus>,
+}
+
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct RenewalStatus {
+    /// Negative once two thirds of the validity have passed.
+    pub due_in_s: i64,
+    /// Whether a connected gateway has a certificate server.
+    pub is_available: bool,
+    pub renewal_count: u64,
+    pub failure_count: u64,
+    /// Why the latest attempt failed, until a certificate is no longer due.
+    pub last_error: Option<String>,
+}
+
+#[derive(Debug, Deserialize, Serialize)]
+pub struct CertificateServerStatus {
+    pub address: String,
+    /// The time since it last answered a poll.
+    pub answer_age_s: Option<u64>,
+    /// Why the latest poll failed.
+    pub last_error: Option<String>,
+    /// Vehicles' connections that were relayed to it.
+    pub relayed_count: u64,
 }
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -50,6 +84,11 @@ impl From<trenza::CredentialStatus> for CredentialStatus {
             expiring_peer_count: expiring_peers.len(),
             expiring_peers: expiring_peers.take(MAX_LISTED_COUNT).collect(),
             refusal_count: status.refusal_count,
+            revoked_count: status.revocation_count,
+            revocation_list_age_s: (status.revocation_list_time)
+                .map(|time| status.time.as_secs().saturating_sub(time.as_secs())),
+            renewal: None,
+            certificate_server: None,
             refused_peers: refused_peers
                 .map(|(name, error)| RefusedPeer { name, error })
                 .collect(),

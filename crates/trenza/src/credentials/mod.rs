@@ -5,8 +5,10 @@ mod key_log;
 mod monitor;
 mod pem;
 mod predecessors;
+mod received_lists;
 mod reloader;
 mod renewals;
+mod renewed_identity;
 mod saved_certificates;
 mod saved_lists;
 mod selection;
@@ -21,6 +23,7 @@ use tokio::sync::watch;
 use trenza_proto::tls::build_client_tls;
 
 use self::pem::read_sections;
+use self::received_lists::load_verified_bundle;
 use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME};
 use self::saved_lists::SavedLists;
 use self::selection::{has_damaged_authority, has_valid_chain};
@@ -103,7 +106,8 @@ impl CredentialFiles {
     }
 
     /// The credentials with which an endpoint starts: those of [`load`](Self::load), followed by the revocation
-    /// lists that it has saved in `state_directory` and that the files do not replace.
+    /// lists that it has received, or saved in `state_directory` and that the files do not replace.
+    /// A [renewed identity](Self::select_renewed_identity) takes the place of the configured one.
     /// Saved lists, authorities and a saved certificate of `private_key` also stand in for a file that exists and
     /// is unusable, as they did before the restart.
     pub fn load_with_state(&self, state_directory: &Path) -> Result<Credentials, EndpointError> {
@@ -114,16 +118,21 @@ impl CredentialFiles {
         let saved_authorities =
             read_sections(&state_directory.join(AUTHORITIES_NAME), "CERTIFICATE")
                 .unwrap_or_default();
+        let selected = self.select_renewed_identity(state_directory);
         for ca in list_paths(&self.ca, AUTHORITIES_NAME) {
-            let candidates =
-                list_paths(&self.certificate, CERTIFICATE_NAME).flat_map(|certificate| {
-                    let files = Self {
-                        ca: ca.clone(),
-                        certificate,
-                        ..self.clone()
-                    };
-                    files.load_with_saved_lists(state_directory)
+            let identities =
+                list_paths(&selected.certificate, CERTIFICATE_NAME).map(|certificate| Self {
+                    certificate,
+                    ..selected.clone()
                 });
+            let identities = identities.chain([self.build_renewed_files(state_directory)]);
+            let candidates = identities.flat_map(|files| {
+                Self {
+                    ca: ca.clone(),
+                    ..files
+                }
+                .load_with_saved_lists(state_directory)
+            });
             // Intact authorities apply even if the own certificate is not theirs: the others may be compromised.
             let usable = candidates.filter(|credentials| {
                 build_client_tls(credentials).is_ok()
@@ -133,13 +142,15 @@ impl CredentialFiles {
                 return Ok(credentials);
             }
         }
-        self.load_with_saved_lists(state_directory)
+        selected.load_with_saved_lists(state_directory)
     }
 
     fn load_with_saved_lists(&self, state_directory: &Path) -> Result<Credentials, EndpointError> {
         let saved = SavedLists::load(state_directory);
         let add_saved_lists = |files: &Self| {
             let mut credentials = files.load()?;
+            load_verified_bundle(state_directory, &credentials.authorities)
+                .extend_lists(&mut credentials.revocation_lists);
             (credentials.retain_revocations(saved.get_lists()))
                 .map_err(EndpointError::Credentials)?;
             Ok(credentials)

@@ -1,6 +1,6 @@
 //! Warns of certificates that expire soon or were refused, and keeps that for the status.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -36,6 +36,10 @@ pub struct CredentialStatus {
     pub expires_soon: bool,
     /// The connected peers of which the same is true, earliest expiry first.
     pub expiring_peers: Vec<Arc<PeerIdentity>>,
+    /// The number of certificates that the revocation lists in force have.
+    pub revocation_count: usize,
+    /// When a known authority signed the latest of those lists.
+    pub revocation_list_time: Option<UnixTime>,
     /// Handshakes in which a server has refused the client's certificate.
     pub refusal_count: u64,
     /// The unauthenticated name and the reason of the latest 32 such clients, newest first.
@@ -45,6 +49,8 @@ pub struct CredentialStatus {
 #[derive(Debug)]
 pub(crate) struct CredentialMonitor {
     pub clock: Clock,
+    /// By name, the time before which a vehicle's certificate must have expired to be admitted.
+    pub expired_clients: Mutex<HashMap<String, UnixTime>>,
     state: Mutex<State>,
     expiring_peers: watch::Sender<Vec<Arc<PeerIdentity>>>,
     /// The expiring peers of the process's other endpoints.
@@ -68,6 +74,8 @@ impl CredentialMonitor {
             not_after: identity.not_after,
             expires_soon: false,
             expiring_peers: Vec::new(),
+            revocation_count: 0,
+            revocation_list_time: None,
             refusal_count: 0,
             refused_peers: VecDeque::new(),
         };
@@ -77,10 +85,20 @@ impl CredentialMonitor {
         });
         Arc::new(Self {
             clock,
+            expired_clients: Mutex::default(),
             state,
             expiring_peers: watch::Sender::default(),
             other_peers: Mutex::default(),
         })
+    }
+
+    /// Takes the signed times and the entry count of the revocation lists of `verifier`.
+    pub fn record_lists(&self, verifier: &PeerVerifier) {
+        self.clock.set_signed_times(verifier.list_signed_times());
+        let revocation_count = verifier.count_revocations();
+        let status = &mut self.state.lock().status;
+        status.revocation_count = revocation_count;
+        status.revocation_list_time = verifier.list_signed_times().max();
     }
 
     pub fn watch_expiring_peers(&self) -> watch::Receiver<Vec<Arc<PeerIdentity>>> {
@@ -165,6 +183,11 @@ impl VerifierContext for CredentialMonitor {
 
     fn get_earliest_time(&self) -> Option<UnixTime> {
         Some(self.clock.get_earliest_time())
+    }
+
+    fn admits_expired_client(&self, identity: &PeerIdentity) -> bool {
+        (self.expired_clients.lock().get(identity.name()))
+            .is_some_and(|time| identity.not_after < *time)
     }
 
     fn record_refused_client(&self, certificate: &CertificateDer<'_>, error: &rustls::Error) {

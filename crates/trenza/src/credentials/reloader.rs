@@ -9,10 +9,11 @@ use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::{CertificateError, OtherError};
 use tokio::sync::{oneshot, watch};
-use trenza_proto::tls::{PeerRoles, PeerVerifier, build_client_tls};
+use trenza_proto::tls::{PeerRoles, PeerVerifier, RevocationBundle, build_client_tls};
 use trenza_proto::{Endpoint, Instant, Side};
 
 use super::predecessors::Predecessors;
+use super::received_lists::{ReceivedLists, load_verified_bundle};
 use super::renewals::Renewals;
 use super::saved_certificates::SavedCertificates;
 use super::saved_lists::SavedLists;
@@ -38,6 +39,9 @@ pub(crate) struct CredentialReloader {
     /// Held while the state directory is written.
     saved_lists: Mutex<Option<SavedLists>>,
     saved_certificates: Mutex<Option<SavedCertificates>>,
+    received_lists: Mutex<Option<ReceivedLists>>,
+    /// The verified lists that peers have passed on.
+    received: Mutex<RevocationBundle>,
     /// Held by the one call of `run` that is active.
     run_lock: tokio::sync::Mutex<()>,
 }
@@ -82,15 +86,14 @@ impl CredentialReloader {
         state_directory: Option<&Path>,
     ) -> Result<Arc<Self>, EndpointError> {
         let verifier = settings.build_verifier(&credentials)?;
-        settings
-            .monitor
-            .clock
-            .set_signed_times(verifier.list_signed_times());
+        settings.monitor.record_lists(&verifier);
         for worker in workers {
             worker.lock().0.endpoint.take_presented_identities();
         }
         let source = match source {
-            CredentialSource::Files(files) => Source::Files(Box::new(FileSelector::new(files))),
+            CredentialSource::Files(files) => {
+                Source::Files(Box::new(FileSelector::new(files, state_directory)))
+            }
             CredentialSource::Memory(_) => Source::Memory,
             CredentialSource::Channel(receiver) => Source::Channel(receiver),
         };
@@ -106,7 +109,11 @@ impl CredentialReloader {
             renewals: Renewals::default(),
             predecessors: Predecessors::default(),
         });
+        let received =
+            state_directory.map(|path| load_verified_bundle(path, &credentials.authorities));
         let reloader = Arc::new(Self {
+            received: Mutex::new(received.unwrap_or_default()),
+            received_lists: Mutex::new(state_directory.map(ReceivedLists::load)),
             verifier: watch::Sender::new(verifier),
             credentials: watch::Sender::new(credentials),
             settings,
@@ -167,11 +174,28 @@ impl CredentialReloader {
             let lists = self.state.lock().loaded.revocation_lists.clone();
             saved_lists.save_lists(lists);
         }
+        if let Some(received_lists) = &mut *self.received_lists.lock() {
+            received_lists.save_bundle(self.get_received_revocations());
+        }
         if let Some(saved_certificates) = &mut *self.saved_certificates.lock() {
             let loaded = self.state.lock().loaded.clone();
             saved_certificates.save_certificates(&loaded);
         }
         self.settings.monitor.clock.save_confirmed_time();
+    }
+
+    pub fn add_revocations(&self, bundle: &RevocationBundle) {
+        let authorities = self.credentials.borrow().authorities.clone();
+        let mut received = self.received.lock();
+        *received = received.merge(bundle, &authorities);
+    }
+
+    pub fn get_received_revocations(&self) -> RevocationBundle {
+        self.received.lock().clone()
+    }
+
+    pub fn admit_expired_clients(&self, clients: HashMap<String, UnixTime>) {
+        *self.settings.monitor.expired_clients.lock() = clients;
     }
 
     pub fn set_ticket_secret(&self, secret: [u8; 32]) -> Result<(), EndpointError> {
@@ -235,7 +259,8 @@ impl CredentialReloader {
         };
         let loaded = match &mut state.source {
             Source::Files(selector) => {
-                selector.select_credentials(&state.loaded, verify, &mut errors)
+                let received = self.get_received_revocations();
+                selector.select_credentials(&state.loaded, &received, verify, &mut errors)
             }
             Source::Memory => return errors,
             Source::Channel(receiver) => receiver.borrow().clone(),
@@ -316,9 +341,9 @@ impl CredentialReloader {
         state.verified.clear();
         self.credentials.send_replace(credentials.clone());
         state.identity = PeerIdentity::new(credentials.certificates.clone());
-        let clock = &self.settings.monitor.clock;
-        clock.set_identity(&state.identity);
-        clock.set_signed_times(self.verifier.borrow().list_signed_times());
+        let monitor = &self.settings.monitor;
+        monitor.clock.set_identity(&state.identity);
+        monitor.record_lists(&self.verifier.borrow());
         Ok(())
     }
 

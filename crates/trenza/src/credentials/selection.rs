@@ -2,12 +2,12 @@
 //! its key, and the revocation lists are chosen separately, so that one bad file postpones no other.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustls::CertificateError;
 use rustls::pki_types::CertificateDer;
 use trenza_proto::Side;
-use trenza_proto::tls::{PeerRoles, PeerVerifier, is_self_signed};
+use trenza_proto::tls::{PeerRoles, PeerVerifier, RevocationBundle, is_self_signed};
 
 use super::pem::read_sections;
 use crate::{CredentialFiles, Credentials, EndpointError, PeerIdentity};
@@ -48,6 +48,7 @@ impl Grade {
 
 pub(super) struct FileSelector {
     files: CredentialFiles,
+    state_directory: Option<PathBuf>,
     /// Becomes the revocation list of `files` once it exists.
     pub expected_revocation_list: Option<PathBuf>,
     /// The last contents of which nothing was refused. A refusal is reconsidered, since time changes grades.
@@ -55,9 +56,10 @@ pub(super) struct FileSelector {
 }
 
 impl FileSelector {
-    pub fn new(files: CredentialFiles) -> Self {
+    pub fn new(files: CredentialFiles, state_directory: Option<&Path>) -> Self {
         Self {
             files,
+            state_directory: state_directory.map(Path::to_owned),
             expected_revocation_list: None,
             accepted: None,
         }
@@ -68,10 +70,12 @@ impl FileSelector {
     pub fn select_credentials(
         &mut self,
         current: &Credentials,
+        received: &RevocationBundle,
         verify: impl Fn(&Credentials) -> Result<(), rustls::Error>,
         errors: &mut Vec<EndpointError>,
     ) -> Credentials {
-        let read = self.read_files(current, errors);
+        let mut read = self.read_files(current, errors);
+        received.extend_lists(&mut read.revocation_lists);
         if (self.accepted.as_ref()).is_some_and(|accepted| are_equal(accepted, &read)) {
             return current.clone();
         }
@@ -86,6 +90,7 @@ impl FileSelector {
                 candidate.revocation_lists.clear();
                 // Only the present lists cause errors, and there are none.
                 let _ = candidate.retain_revocations(&current.revocation_lists);
+                received.extend_lists(&mut candidate.revocation_lists);
             }
             (candidate, result.err())
         };
@@ -136,7 +141,11 @@ impl FileSelector {
             Ok(authorities) => read.authorities = authorities,
             Err(error) => errors.push(error),
         }
-        match self.files.read_identity() {
+        let files = match &self.state_directory {
+            Some(directory) => self.files.select_renewed_identity(directory),
+            None => self.files.clone(),
+        };
+        match files.read_identity() {
             Ok(identity) => (read.certificates, read.private_key) = identity,
             Err(error) => errors.push(error),
         }

@@ -5,11 +5,13 @@ mod server;
 mod standby;
 mod succession;
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use rustls::pki_types::UnixTime;
 use tokio::sync::{Mutex, mpsc, watch};
-use trenza_proto::tls::PeerVerifier;
+use trenza_proto::tls::{PeerVerifier, RevocationBundle};
 
 use self::standby::SharedStandby;
 use crate::credentials::CredentialReloader;
@@ -218,6 +220,24 @@ impl Endpoint {
     /// nothing. It blocks for about 0.1 ms for each peer.
     pub fn set_credentials(&self, credentials: Credentials) -> Result<(), EndpointError> {
         self.0.reloader.set_credentials(&credentials)
+    }
+
+    /// Takes the lists of `bundle` that a trusted authority has signed. Within a second they apply beside the
+    /// [credential files](crate::CredentialSource::Files), and are saved in the state directory. It blocks
+    /// while it verifies signatures.
+    pub fn add_revocations(&self, bundle: &RevocationBundle) {
+        self.0.reloader.add_revocations(bundle);
+    }
+
+    /// What [`add_revocations`](Self::add_revocations) has taken, also before a restart.
+    pub fn received_revocations(&self) -> RevocationBundle {
+        self.0.reloader.get_received_revocations()
+    }
+
+    /// Makes a [cluster's](crate::PeerRoles::Cluster) server accept each named vehicle's certificates that
+    /// expired before the given time. The application must restrict those connections, and close them.
+    pub fn admit_expired_clients(&self, clients: HashMap<String, UnixTime>) {
+        self.0.reloader.admit_expired_clients(clients);
     }
 
     /// The expiry of this endpoint's certificate and of its peers', and the clients that it has refused.

@@ -40,6 +40,7 @@ pub struct DialSettings {
     pub key_log: bool,
     /// Gets one channel for the endpoint of each connection.
     pub expiring_peers: mpsc::UnboundedSender<watch::Receiver<Vec<Arc<PeerIdentity>>>>,
+    pub revocations: crate::certificates::ListSource,
     /// Passes on those of the connectors.
     pub notices: Arc<DelayNotices>,
 }
@@ -219,6 +220,7 @@ mod tests {
             site: None,
             key_log: false,
             expiring_peers: mpsc::unbounded_channel().0,
+            revocations: None,
             notices: Arc::default(),
         });
         let dialer = ConnectorDialer::new(server.local_address().unwrap(), &settings);

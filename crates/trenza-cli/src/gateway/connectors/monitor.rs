@@ -31,6 +31,7 @@ use super::dialer::{
     CONNECT_TIMEOUT, ConnectorDialer, DialSettings, SharedAddress, Traffic, WatchedInstance,
 };
 use super::liveness::{Liveness, SocketState, TICK_INTERVAL, Verdict};
+use crate::certificates::send_lists_to_connector;
 
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(1);
 /// A firewall may block the liveness port for good.
@@ -188,6 +189,7 @@ impl Monitor {
         tokio::select! {
             // A connector without a control stream still works, and its services are unverified.
             Ok(never) = import_states(notices, &connection, source, record_probe) => match never {},
+            Ok(never) = send_lists_to_connector(self.dialer.settings.revocations.clone(), &connection) => match never {},
             result = self.read_announcements(&connection) => result,
         }
     }

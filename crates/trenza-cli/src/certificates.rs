@@ -1,0 +1,14 @@
+//! What the daemons do with a certificate server: renewal, and the distribution of revocation lists.
+//!
+//! Invariant: none of it is on the path of any traffic, so the server's absence delays only renewals and lists.
+
+mod check;
+mod lists;
+mod relay;
+mod renewal;
+mod subscription;
+
+pub use self::check::find_warning;
+pub use self::lists::{ListInbox, ListSource, receive_lists, send_lists_to_connector};
+pub use self::relay::Relay;
+pub use self::renewal::Renewer;

@@ -1,0 +1,327 @@
+//! An agent's renewal of its own certificate, through a gateway.
+//!
+//! Invariant: the saved identity changes only after a gateway has accepted a handshake with the new one. Until
+//! then the new key waits in a file of its own, so that a repeated request gets the same certificate.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustls::pki_types::{CertificateDer, UnixTime};
+use tokio::io::join;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+use trenza::{Connection, CredentialFiles, Credentials, Endpoint, PeerIdentity};
+use trenza_pki::est::{Client, VehicleKey};
+use trenza_wire::backoff::Backoff;
+use trenza_wire::protocol::{Request, Stream};
+use trenza_wire::status::RenewalStatus;
+
+use super::relay::RENEWAL_TIMEOUT;
+use super::subscription::{Relays, follow_gateways, open_subscription};
+use crate::config::{AgentConfig, ClassName};
+
+/// Exists in the state directory from the first attempt of a renewal until its end.
+pub const PENDING_KEY_NAME: &str = "renewal.key";
+
+/// The wall clock is read this often, because a timer does not count the time of a suspension.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Failed attempts, of up to 8 kB each, then cost less than 8 MB a month.
+const MAX_RETRY_DELAY: Duration = Duration::from_hours(1);
+/// While every gateway refuses an expired certificate, only the endpoint's own backoff costs data.
+const LATE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The wait after a renewal whose certificate is already due, as under a wrong clock.
+const REPEAT_DELAY: Duration = Duration::from_hours(12);
+
+pub struct Renewer {
+    endpoint: Endpoint,
+    files: CredentialFiles,
+    state_directory: PathBuf,
+    /// The most urgent class that a link carries. No data limit stops it.
+    class: ClassName,
+    relays: Relays,
+    status: Mutex<RenewalStatus>,
+}
+
+impl Renewer {
+    /// Starts the renewals, and the subscriptions to revocation lists.
+    pub fn spawn(endpoint: &Endpoint, config: &AgentConfig) -> Arc<Self> {
+        let class = ClassName::list_all()
+            .into_iter()
+            .find(|class| config.carries_class(*class));
+        let renewer = Arc::new(Self {
+            endpoint: endpoint.clone(),
+            files: config.tls.to_credential_files(),
+            state_directory: config.state_directory.clone(),
+            class: class.unwrap_or(ClassName::Realtime),
+            relays: Relays::default(),
+            status: Mutex::default(),
+        });
+        tokio::spawn(follow_gateways(
+            endpoint.clone(),
+            renewer.class,
+            renewer.relays.clone(),
+        ));
+        tokio::spawn(Arc::clone(&renewer).run_renewal_loop());
+        renewer
+    }
+
+    pub fn get_status(&self) -> RenewalStatus {
+        let now_s = self.endpoint.credential_status().time.as_secs();
+        RenewalStatus {
+            due_in_s: compute_due_time_s(&self.get_identity()).cast_signed() - now_s.cast_signed(),
+            is_available: !self.relays.borrow().is_empty(),
+            ..self.status.lock().unwrap().clone()
+        }
+    }
+
+    fn get_credentials(&self) -> Credentials {
+        self.endpoint.watch_credentials().borrow().clone()
+    }
+
+    fn get_identity(&self) -> PeerIdentity {
+        PeerIdentity::new(self.get_credentials().certificates)
+    }
+
+    /// A gateway's earlier confirmation can make the endpoint distrust a system clock that is past the expiry.
+    /// That clock may be right after a suspension, so it counts while no gateway accepts the vehicle.
+    fn estimate_time(&self) -> UnixTime {
+        let time = self.endpoint.credential_status().time;
+        match self.relays.borrow().is_empty() {
+            true => time.max(UnixTime::now()),
+            false => time,
+        }
+    }
+
+    async fn run_renewal_loop(self: Arc<Self>) {
+        let (mut backoff, mut attempt_count) = (Backoff::new(MAX_RETRY_DELAY), 0);
+        let mut credentials = self.endpoint.watch_credentials();
+        let mut identity = self.get_identity();
+        let mut due_time_s = compute_due_time_s(&identity);
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if credentials.borrow_and_update().certificates != identity.certificates {
+                identity = self.get_identity();
+                due_time_s = compute_due_time_s(&identity);
+            }
+            let now = self.estimate_time();
+            if now.as_secs() < due_time_s {
+                self.status.lock().unwrap().last_error = None;
+                backoff.reset();
+                continue;
+            }
+            let Some(connection) = self
+                .select_connection(identity.not_after < now, attempt_count)
+                .await
+            else {
+                continue;
+            };
+            attempt_count += 1;
+            let result = self.renew_certificate(connection, &identity).await;
+            let error = result.as_ref().err().map(|error| format!("{error:#}"));
+            self.record_result(error);
+            // A late connection is accepted or refused only after the client's part of the handshake.
+            match result {
+                Ok(())
+                    if compute_due_time_s(&self.get_identity())
+                        <= self.estimate_time().as_secs() =>
+                {
+                    sleep(REPEAT_DELAY).await
+                }
+                Ok(()) => backoff.reset(),
+                Err(RenewalError::Connection(_)) if identity.not_after < now => {
+                    sleep(LATE_RETRY_DELAY).await
+                }
+                // The renewal must be retried several times before the expiry.
+                Err(_) if identity.not_after > now => {
+                    let remaining =
+                        Duration::from_secs(identity.not_after.as_secs() - now.as_secs());
+                    let _ = timeout(remaining / 4, backoff.sleep()).await;
+                }
+                Err(_) => backoff.sleep().await,
+            }
+        }
+    }
+
+    /// Attempts take turns among the gateways, since one may not reach the server.
+    async fn select_connection(
+        &self,
+        has_expired: bool,
+        attempt_count: usize,
+    ) -> Option<Connection> {
+        let mut relays = self.relays.borrow().clone();
+        relays.retain(|connection| !connection.is_stalled());
+        if !relays.is_empty() {
+            return Some(relays.swap_remove(attempt_count % relays.len()));
+        }
+        // If a gateway serves the vehicle, only its own clock says that the certificate has expired.
+        if !has_expired
+            || self.endpoint.credential_status().ignores_system_clock
+                && !self.endpoint.connections().is_empty()
+        {
+            return None;
+        }
+        self.endpoint.connect(self.class.into()).await.ok()
+    }
+
+    fn record_result(&self, error: Option<String>) {
+        let mut status = self.status.lock().unwrap();
+        match &error {
+            None => info!("renewed the certificate"),
+            Some(error) if status.last_error.as_ref() != Some(error) => {
+                warn!(error, "cannot renew the certificate")
+            }
+            Some(_) => {}
+        }
+        status.renewal_count += u64::from(error.is_none());
+        status.failure_count += u64::from(error.is_some());
+        status.last_error = error;
+    }
+
+    async fn renew_certificate(
+        self: &Arc<Self>,
+        connection: Connection,
+        identity: &PeerIdentity,
+    ) -> Result<(), RenewalError> {
+        let path = self.state_directory.join(PENDING_KEY_NAME);
+        let certificate = identity.certificates[0].clone();
+        let key = run_blocking({
+            let path = path.clone();
+            move || {
+                // The process may have ended just before it removed the previous renewal's file.
+                if VehicleKey::load_or_create(&path)?.matches(&certificate) {
+                    fs_err::remove_file(&path)?;
+                }
+                Ok(VehicleKey::load_or_create(&path)?)
+            }
+        });
+        let key = key.await?;
+        let certificates = self.request_certificate(connection, identity, &key).await?;
+        let verifier = self.endpoint.watch_verifier().borrow().clone();
+        let time = self.endpoint.credential_status().time;
+        if let Err(error) = verifier.verify_vehicle(&certificates, time) {
+            // With this key, the server would repeat the same certificate.
+            run_blocking(|| Ok(fs_err::remove_file(path)?)).await?;
+            return Err(anyhow::Error::new(error)
+                .context("the new certificate is not valid by this clock and tls.ca")
+                .into());
+        }
+        let old = self.get_credentials();
+        let new = Credentials {
+            certificates,
+            private_key: key.to_der(),
+            ..old.clone()
+        };
+        let result = self.adopt_identity(new).await;
+        if result.is_err() {
+            let Credentials {
+                certificates,
+                private_key,
+                ..
+            } = old;
+            self.set_credentials(Credentials {
+                certificates,
+                private_key,
+                ..self.get_credentials()
+            })
+            .await?;
+        }
+        Ok(result?)
+    }
+
+    async fn request_certificate(
+        &self,
+        connection: Connection,
+        identity: &PeerIdentity,
+        key: &VehicleKey,
+    ) -> Result<Vec<CertificateDer<'static>>, RenewalError> {
+        let (credentials, verifier) = (
+            self.get_credentials(),
+            self.endpoint.watch_verifier().borrow().clone(),
+        );
+        let connect = async {
+            let mut stream =
+                Stream::open(&connection, &Request::Renewal { class: self.class }).await?;
+            stream.send.set_class(self.class.into());
+            anyhow::Ok(
+                Client::connect(join(stream.receive, stream.send), &credentials, verifier).await?,
+            )
+        };
+        let client = timeout(RENEWAL_TIMEOUT, connect)
+            .await
+            .context("no answer")
+            .flatten();
+        let mut client = client.map_err(RenewalError::Connection)?;
+        let result = timeout(RENEWAL_TIMEOUT, client.renew(identity, key))
+            .await
+            .context("no answer")?;
+        Ok(result.map_err(anyhow::Error::from)?)
+    }
+
+    /// Uses `new` for a handshake, and then saves it.
+    async fn adopt_identity(self: &Arc<Self>, new: Credentials) -> Result<()> {
+        self.set_credentials(new.clone()).await?;
+        let confirm = async {
+            let connection = self.endpoint.connect(self.class.into()).await?;
+            // A server verifies the client's certificate before it acknowledges any stream's data.
+            let stream = open_subscription(&self.endpoint, &connection, self.class).await?;
+            match stream.send.acknowledged(stream.send.written_offset()).await {
+                Ok(()) | Err(trenza::WriteError::Stopped(_)) => anyhow::Ok(()),
+                Err(error) => Err(error.into()),
+            }
+        };
+        (timeout(RENEWAL_TIMEOUT, confirm)
+            .await
+            .context("no answer")
+            .flatten())
+        .context("no gateway has accepted the new certificate")?;
+        ensure!(
+            self.get_credentials().certificates == new.certificates,
+            "the credentials changed during the renewal"
+        );
+        let renewer = Arc::clone(self);
+        run_blocking(move || {
+            let directory = &renewer.state_directory;
+            (renewer
+                .files
+                .save_renewed_identity(directory, &new.certificates, &new.private_key))
+            .with_context(|| {
+                format!("cannot save the new certificate in {}", directory.display())
+            })?;
+            // The next renewal replaces a file that stays, and the reloader reports unusable files itself.
+            let _ = (
+                std::fs::remove_file(directory.join(PENDING_KEY_NAME)),
+                renewer.endpoint.reload_credentials(),
+            );
+            Ok(())
+        })
+        .await
+    }
+
+    async fn set_credentials(&self, credentials: Credentials) -> Result<()> {
+        let endpoint = self.endpoint.clone();
+        run_blocking(move || Ok(endpoint.set_credentials(credentials)?)).await
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum RenewalError {
+    #[error("cannot reach the certificate server through the gateway: {0:#}")]
+    Connection(anyhow::Error),
+    #[error("{0:#}")]
+    Other(#[from] anyhow::Error),
+}
+
+async fn run_blocking<T: Send + 'static>(
+    task: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    spawn_blocking(task).await?
+}
+
+/// The Unix time at two thirds of the validity.
+fn compute_due_time_s(identity: &PeerIdentity) -> u64 {
+    let not_after_s = identity.not_after.as_secs();
+    not_after_s - not_after_s.saturating_sub(identity.find_not_before().as_secs()) / 3
+}

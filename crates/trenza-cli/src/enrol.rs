@@ -1,0 +1,154 @@
+//! `trenza enroll`: makes a vehicle's key, and obtains its certificate with a token.
+//!
+//! Invariant: the command can be repeated after any failure, because the key is durable before the token is
+//! used; and it replaces a working identity only with `--replace`.
+
+use std::io::{Write, stdout};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use reqwest::Url;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::net::TcpStream;
+use trenza::PeerIdentity;
+use trenza_pki::est::{Client, Enrolment, VehicleKey};
+use trenza_pki::{Change, PRIVATE_MODE, PUBLIC_MODE, Token};
+use trenza_proto::tls::{encode_pem_sections, encode_revocation_lists};
+
+use crate::check::check_credentials;
+use crate::config::{AgentConfig, Config, ConfigArgument, Role, TlsFiles};
+
+const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The command line of `enroll`.
+#[derive(Args)]
+pub struct EnrolArguments {
+    #[command(flatten)]
+    file: ConfigArgument,
+    /// The certificate server, as https://HOST:PORT.
+    #[arg(long)]
+    url: Url,
+    /// A file with the output of `trenza cert token`, or /dev/stdin.
+    #[arg(long, value_name = "FILE")]
+    token_file: PathBuf,
+    /// Replace a key and a certificate that seem to work, as after a revocation.
+    #[arg(long)]
+    replace: bool,
+}
+
+pub async fn run(arguments: &EnrolArguments) -> Result<()> {
+    let config = AgentConfig::load(&arguments.file.config)?;
+    let (files, url) = (&config.tls, &arguments.url);
+    let address = (url.host_str().zip(url.port_or_known_default()))
+        .filter(|_| {
+            url.scheme() == "https"
+                && matches!(url.path().trim_end_matches('/'), "" | "/.well-known/est")
+        })
+        .map(|(host, port)| format!("{host}:{port}"))
+        .with_context(|| format!("--url {url}: expected https://HOST:PORT"))?;
+    let token: Token = (fs_err::read_to_string(&arguments.token_file)?.parse())
+        .with_context(|| format!("--token-file {}", arguments.token_file.display()))?;
+    // Explanatory text (RFC 7468 section 5.2), by which a second run recognizes the first one's result.
+    let header = format!("Enrolled-With: {}\n", token.compute_id());
+    let certificate_path = files.certificate.display();
+    if let Ok((identity, _)) = check_credentials(files, &config.state_directory, Role::Vehicle) {
+        if fs_err::read_to_string(&files.certificate).is_ok_and(|text| text.starts_with(&header)) {
+            return Ok(writeln!(
+                stdout(),
+                "already enrolled as {}",
+                identity.name()
+            )?);
+        } else if !arguments.replace {
+            bail!(
+                "{certificate_path} is a working certificate of {:?}; pass --replace to replace it",
+                identity.name()
+            );
+        }
+    }
+    for path in [&files.ca, &files.certificate, &files.private_key] {
+        fs_err::create_dir_all(path.parent().unwrap_or(Path::new("")))?;
+    }
+    let pending_path = files.private_key.with_added_extension("pending");
+    let key = VehicleKey::load_or_create(&pending_path)?;
+    let enrol = async {
+        let socket = TcpStream::connect(&trenza::resolve_host(&address).await?[..]).await?;
+        socket.set_nodelay(true)?;
+        anyhow::Ok(Client::enrol(socket, &token, &key).await?)
+    };
+    let result = tokio::time::timeout(ENROLMENT_TIMEOUT, enrol)
+        .await
+        .context("no answer")
+        .flatten();
+    let enrolment =
+        result.with_context(|| format!("cannot enrol at {url} under the token's authority"))?;
+    let change = stage_files(files, &token, &enrolment, &key, header)?;
+    crate::cert::commit_change(change)?;
+    // The agent's user owns its state directory, and must be able to read the key.
+    if let (Ok(metadata), true) = (
+        config.state_directory.metadata(),
+        rustix::process::geteuid().is_root(),
+    ) {
+        fs_err::os::unix::fs::chown(&files.private_key, Some(metadata.uid()), None)?;
+    }
+    fs_err::remove_file(pending_path)?;
+    let name = PeerIdentity::new(enrolment.certificates).name().to_owned();
+    Ok(writeln!(
+        stdout(),
+        "enrolled as {name}; wrote {certificate_path} and {}",
+        files.private_key.display()
+    )?)
+}
+
+fn stage_files(
+    files: &TlsFiles,
+    token: &Token,
+    enrolment: &Enrolment,
+    key: &VehicleKey,
+    header: String,
+) -> Result<Change> {
+    let mut change = Change::default();
+    ensure!(
+        enrolment.authorities.iter().any(|each| token.pins(each)),
+        "the server does not list the token's authority"
+    );
+    // An installed file may have further authorities, and be read-only.
+    let installed = CertificateDer::pem_file_iter(&files.ca)
+        .into_iter()
+        .flatten()
+        .flatten();
+    let has_authority = installed
+        .into_iter()
+        .any(|certificate| token.pins(&certificate));
+    if !has_authority {
+        change.stage_file(
+            files.ca.clone(),
+            &encode_pem_sections("CERTIFICATE", &enrolment.authorities),
+            PUBLIC_MODE,
+        )?;
+    }
+    let list_path =
+        (files.revocation_list.clone()).unwrap_or_else(|| files.get_default_revocation_list());
+    if !has_authority || !list_path.exists() {
+        change.stage_file(
+            list_path,
+            &encode_revocation_lists(&enrolment.revocations.lists),
+            PUBLIC_MODE,
+        )?;
+    }
+    let chain = header + &encode_pem_sections("CERTIFICATE", &enrolment.certificates);
+    if files.certificate == files.private_key {
+        change.stage_file(
+            files.private_key.clone(),
+            &(chain + &key.to_pem()),
+            PRIVATE_MODE,
+        )?;
+    } else {
+        change.stage_file(files.private_key.clone(), &key.to_pem(), PRIVATE_MODE)?;
+        change.stage_file(files.certificate.clone(), &chain, PUBLIC_MODE)?;
+    }
+    Ok(change)
+}

@@ -1,0 +1,13 @@
+//! Enrollment over Secure Transport (RFC 7030, with the encodings of RFC 8951): a server and a client.
+//!
+//! Beside `cacerts`, `simpleenroll` and `simplereenroll`, the server gives gateways the revocation lists.
+
+mod client;
+mod messages;
+mod server;
+mod tls;
+
+pub use client::{Client, ClientError, Enrolment, VehicleKey};
+pub use messages::{Bulletin, decode_certificates, decode_request};
+pub use server::{Server, ServerOptions};
+pub(crate) use tls::create_verifier;

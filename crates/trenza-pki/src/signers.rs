@@ -1,0 +1,138 @@
+//! The authorities of a directory: its root, whose key may be offline, and the intermediate ones.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use rustls::pki_types::CertificateDer;
+use trenza::PeerIdentity;
+use trenza::pki::Authority;
+use trenza_proto::tls::{encode_pem_sections, is_self_signed};
+
+use crate::files::{is_pem_file, list_entries, read_certificates};
+use crate::inventory::RevokedSet;
+use crate::{Error, Record};
+
+/// Holds `<random>.pem`, with a certificate and its key, for each intermediate authority.
+pub(crate) const INTERMEDIATE_DIRECTORY: &str = "intermediates";
+
+pub(crate) struct Signers {
+    /// The certificates of `ca.pem`, the directory's root first.
+    pub anchors: Vec<CertificateDer<'static>>,
+    root_key_path: PathBuf,
+    directory: PathBuf,
+    /// From the oldest, each with its file.
+    pub intermediates: Vec<(PathBuf, Authority)>,
+}
+
+/// The authority that signs new certificates.
+pub(crate) struct Issuer {
+    pub authority: Authority,
+    is_intermediate: bool,
+}
+
+impl Issuer {
+    /// What follows a certificate in its chain file.
+    pub fn encode_chain(&self) -> String {
+        match self.is_intermediate {
+            true => encode_pem_sections("CERTIFICATE", &[self.authority.certificate()]),
+            false => String::new(),
+        }
+    }
+
+    pub fn find_expiry(&self) -> SystemTime {
+        let expiry = PeerIdentity::new(vec![self.authority.certificate().clone()]).not_after;
+        UNIX_EPOCH + Duration::from_secs(expiry.as_secs())
+    }
+}
+
+impl Signers {
+    pub fn load(directory: &Path, root_key_path: PathBuf) -> Result<Self, Error> {
+        let anchors = read_certificates(&directory.join("ca.pem"))?;
+        let mut intermediates = Vec::new();
+        for path in list_entries(&directory.join(INTERMEDIATE_DIRECTORY))? {
+            if is_pem_file(&path) {
+                let text = fs_err::read_to_string(&path)?;
+                let key = &text[text.find("-----BEGIN PRIVATE KEY").unwrap_or_default()..];
+                let authority = Authority::from_pem(&text, key);
+                let authority =
+                    authority.map_err(|error| Error::InvalidAuthority(path.clone(), error))?;
+                intermediates.push((path, authority));
+            }
+        }
+        // One of a replaced root signs nothing that the present root's peers accept.
+        intermediates.retain(|(_, authority)| is_issuer(&anchors[0], authority.certificate()));
+        intermediates.sort_by_cached_key(|(_, authority)| {
+            PeerIdentity::new(vec![authority.certificate().clone()]).find_not_before()
+        });
+        Ok(Self {
+            anchors,
+            root_key_path,
+            directory: directory.to_owned(),
+            intermediates,
+        })
+    }
+
+    pub fn load_root(&self) -> Result<Authority, Error> {
+        let certificate = encode_pem_sections("CERTIFICATE", &self.anchors[..1]);
+        Authority::from_pem(&certificate, &fs_err::read_to_string(&self.root_key_path)?)
+            .map_err(|error| Error::InvalidAuthority(self.directory.clone(), error))
+    }
+
+    /// The intermediate authorities, and the root unless its key is offline.
+    pub fn into_authorities(self) -> Result<Vec<Authority>, Error> {
+        let has_root = self.intermediates.is_empty() || fs_err::exists(&self.root_key_path)?;
+        let root = has_root.then(|| self.load_root()).transpose()?;
+        Ok(root
+            .into_iter()
+            .chain(
+                self.intermediates
+                    .into_iter()
+                    .map(|(_, authority)| authority),
+            )
+            .collect())
+    }
+
+    /// The newest intermediate authority that is in force, or else the root.
+    pub fn into_issuer(mut self, list_path: &Path) -> Result<Issuer, Error> {
+        if !self.intermediates.is_empty() {
+            let revoked = RevokedSet::read(list_path)?;
+            while let Some((path, authority)) = self.intermediates.pop() {
+                if Record::read(path, &revoked)?.is_in_force(rustls::pki_types::UnixTime::now()) {
+                    return Ok(Issuer {
+                        authority,
+                        is_intermediate: true,
+                    });
+                }
+            }
+            if !fs_err::exists(&self.root_key_path)? {
+                return Err(Error::NoIssuer(self.directory));
+            }
+        }
+        Ok(Issuer {
+            authority: self.load_root()?,
+            is_intermediate: false,
+        })
+    }
+
+    pub fn list_intermediate_certificates(&self) -> Vec<CertificateDer<'static>> {
+        Vec::from_iter(
+            self.intermediates
+                .iter()
+                .map(|(_, authority)| authority.certificate().clone()),
+        )
+    }
+}
+
+/// Whether the key of `issuer` has signed `certificate`, which is not a root's.
+pub(crate) fn is_issuer(
+    issuer: &CertificateDer<'_>,
+    certificate: &CertificateDer<'static>,
+) -> bool {
+    use x509_parser::prelude::{FromDer, X509Certificate};
+    let parsed = X509Certificate::from_der(issuer)
+        .ok()
+        .zip(X509Certificate::from_der(certificate).ok());
+    parsed.is_some_and(|((_, issuer), (_, parsed))| {
+        parsed.verify_signature(Some(issuer.public_key())).is_ok()
+    }) && !is_self_signed(certificate)
+}

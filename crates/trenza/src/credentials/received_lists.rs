@@ -1,0 +1,51 @@
+//! The copy of the revocation lists that peers have passed on. They apply as if the configured file had them.
+
+use std::path::{Path, PathBuf};
+
+use trenza_proto::tls::RevocationBundle;
+
+use super::write_state_file;
+use crate::CredentialFiles;
+
+const FILE_NAME: &str = "received-revocations.pem";
+
+impl CredentialFiles {
+    /// The lists that an endpoint with `state_directory` has [received](crate::Endpoint::add_revocations).
+    /// An unreadable file counts as absent: its entries are also among the saved lists, and peers send it again.
+    pub fn read_received_revocations(state_directory: &Path) -> RevocationBundle {
+        let text = std::fs::read(state_directory.join(FILE_NAME)).unwrap_or_default();
+        RevocationBundle::from_pem(&text).unwrap_or_default()
+    }
+}
+
+pub(super) struct ReceivedLists {
+    state_directory: PathBuf,
+    saved: RevocationBundle,
+}
+
+impl ReceivedLists {
+    pub fn load(state_directory: &Path) -> Self {
+        Self {
+            state_directory: state_directory.to_owned(),
+            saved: CredentialFiles::read_received_revocations(state_directory),
+        }
+    }
+
+    /// Writes `bundle` unless the file has it. It blocks. The saved lists report a failure of the same disk.
+    pub fn save_bundle(&mut self, bundle: RevocationBundle) {
+        if bundle != self.saved
+            && write_state_file(&self.state_directory, FILE_NAME, &bundle.to_pem()).is_ok()
+        {
+            self.saved = bundle;
+        }
+    }
+}
+
+/// The part of the saved bundle that `authorities` vouch for.
+pub(super) fn load_verified_bundle(
+    state_directory: &Path,
+    authorities: &[rustls::pki_types::CertificateDer<'static>],
+) -> RevocationBundle {
+    let saved = CredentialFiles::read_received_revocations(state_directory);
+    saved.merge(&RevocationBundle::default(), authorities)
+}
