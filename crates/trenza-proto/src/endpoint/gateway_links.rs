@@ -161,9 +161,7 @@ impl Client {
 
     /// Reassigns the roles that have expired. Returns when it is next needed.
     pub(super) fn advance_probe_roles(&mut self, core: &mut Core) -> Instant {
-        let primary = self.directory.primary();
-        let mut deadline =
-            (self.activity).update_links(core.context.now, &mut core.context.links, primary);
+        let mut deadline = Instant::NEVER;
         for gateway in self.directory.list_ids() {
             if self.gateways[gateway].probe_role_expiry <= core.context.now {
                 self.assign_probe_roles(core, gateway);

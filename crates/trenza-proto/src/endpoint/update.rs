@@ -27,6 +27,11 @@ impl Endpoint {
                 && client.next_deadline() <= self.core.context.now
             {
                 client.advance(&mut self.core);
+            } else if let Role::Client(client) = &mut self.role
+                && client.activity.is_due(self.core.context.now)
+            {
+                let (context, primary) = (&mut self.core.context, client.directory.primary());
+                (client.activity).update_links(context.now, &mut context.links, primary);
             } else {
                 return;
             }

@@ -15,6 +15,7 @@ use crate::link::{LinkId, Links, PeerId};
 
 /// The standby gateway gets one probe for this much traffic with the primary, which adds about 1%.
 const BYTES_PER_STANDBY_PROBE: f64 = 8192.0;
+/// The shortest period.
 const MEASUREMENT_PERIOD: Duration = Duration::from_secs(2);
 /// A period with fewer bytes has had at most one full packet beside the probes.
 const ACTIVE_PERIOD_BYTES: u64 = 2000;
@@ -56,45 +57,47 @@ impl ActivityMeter {
         self.has_rebinding = true;
     }
 
-    /// Passes the traffic with `primary` to all links. Returns when it is next needed.
+    /// Whether the present period has ended. The meter has no timer: a client that sends or probes wakes up anyway.
+    pub(crate) fn is_due(&self, now: Instant) -> bool {
+        now >= self.period_start + MEASUREMENT_PERIOD
+    }
+
+    /// Ends the period, and passes the traffic with `primary` to all links.
     pub(crate) fn update_links(
         &mut self,
         now: Instant,
         links: &mut Links,
         primary: Option<PeerId>,
-    ) -> Instant {
+    ) {
         let Some(primary) = primary.filter(|id| links.list_peer_links(*id).next().is_some()) else {
-            return Instant::NEVER;
+            self.period_start = now;
+            return;
         };
-        if now >= self.period_start + MEASUREMENT_PERIOD {
-            let byte_count = (links.list_peer_links(primary))
-                .map(|link| link.sent_bytes() + link.received_bytes())
-                .sum();
-            let has_spare_link = links.list_peer_links(primary).any(|link| {
-                link.probe_role() == ProbeRole::Secondary
-                    && link.policy() == Default::default()
-                    && link.health.state() == LinkHealth::Healthy
-            });
-            let activity = self.finish_period(now, byte_count, has_spare_link);
-            for id in SmallVec::<[LinkId; 8]>::from_iter(links.iter().map(|(id, _)| id)) {
-                if (links.get_mut(id)).is_some_and(|link| link.health.set_activity(activity)) {
-                    links.mark_ready(id);
-                }
+        let byte_count = (links.list_peer_links(primary))
+            .map(|link| link.sent_bytes() + link.received_bytes())
+            .sum();
+        let has_spare_link = links.list_peer_links(primary).any(|link| {
+            link.probe_role() == ProbeRole::Secondary
+                && link.policy() == Default::default()
+                && link.health.state() == LinkHealth::Healthy
+        });
+        let activity = self.finish_period(now, byte_count, has_spare_link);
+        for id in SmallVec::<[LinkId; 8]>::from_iter(links.iter().map(|(id, _)| id)) {
+            if (links.get_mut(id)).is_some_and(|link| link.health.set_activity(activity)) {
+                links.mark_ready(id);
             }
         }
-        self.period_start + MEASUREMENT_PERIOD
     }
 
     fn finish_period(&mut self, now: Instant, byte_count: u64, has_spare_link: bool) -> Activity {
-        self.period_start = now;
+        let period = now - std::mem::replace(&mut self.period_start, now);
         let previous_count = std::mem::replace(&mut self.byte_count, byte_count);
         // The count falls when a link or the primary is replaced. The unknown traffic then counts as high.
         let period_bytes = byte_count.checked_sub(previous_count).unwrap_or(u64::MAX);
         if period_bytes >= ACTIVE_PERIOD_BYTES {
             self.last_active_time = now;
         }
-        let interval =
-            MEASUREMENT_PERIOD.mul_f64(BYTES_PER_STANDBY_PROBE / period_bytes.max(1) as f64);
+        let interval = period.mul_f64(BYTES_PER_STANDBY_PROBE / period_bytes.max(1) as f64);
         // The interval grows slowly, so that a feed that comes in bursts keeps a short one.
         let max_interval = STANDBY_PROBE_INTERVAL.min(self.activity.standby_interval * 9 / 8);
         self.activity = Activity {
