@@ -66,6 +66,7 @@ impl Fixture {
         streams.set_peer_limits(&parameters);
         Self {
             owner: PathOwner {
+                has_spare_route: false,
                 handle: ConnectionHandle { slot: 0, serial: 0 },
                 peer: Some(context.links.peers.insert(Peer::default())),
                 has_fleet_extension: true,

@@ -27,6 +27,7 @@ impl Connection {
         PathOwner {
             handle: self.handle,
             has_fleet_extension: self.peer.fleet_extension,
+            has_spare_route: self.registration.is_standby || !self.paths.has_single_link(),
             peer: self.registration.peer.map(|(peer, _)| peer),
             max_ack_delay: self.ack_frequency.peer_max_delay(),
         }

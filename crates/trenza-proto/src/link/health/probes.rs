@@ -102,8 +102,10 @@ impl Health {
     }
 
     /// Client: probes often for a while, because the address that is being validated may change again.
-    pub(crate) fn start_verification(&mut self, now: Instant) {
+    /// The rebinding of a working link needs no probes if flows have a spare route.
+    pub(crate) fn start_verification(&mut self, now: Instant, has_spare_route: bool) {
         let period = match self.is_working() && now - self.outage_end > NEW_LINK_PERIOD {
+            true if has_spare_route => return,
             true => REBINDING_VERIFICATION_PERIOD,
             false => VERIFICATION_PERIOD,
         };

@@ -203,7 +203,8 @@ impl PathValidator<'_> {
         {
             link.on_packet_sent(now, length, false);
             if packet.has_response() {
-                link.health.start_verification(now);
+                link.health
+                    .start_verification(now, self.owner.has_spare_route);
                 context.links.mark_ready(id);
             }
         }

@@ -48,6 +48,8 @@ pub(crate) struct PathOwner {
     pub(crate) handle: ConnectionHandle,
     pub(crate) peer: Option<PeerId>,
     pub(crate) has_fleet_extension: bool,
+    /// Whether flows can continue without any one path: another link works, or the connection is a standby.
+    pub(crate) has_spare_route: bool,
     /// The peer's `max_ack_delay`.
     pub(crate) max_ack_delay: Duration,
 }

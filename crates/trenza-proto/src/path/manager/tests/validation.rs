@@ -24,6 +24,7 @@ fn run_with_validator(test: impl FnOnce(&mut PathValidator<'_>, &mut EndpointCon
     );
     let peer = context.links.peers.insert(Peer::default());
     let owner = PathOwner {
+        has_spare_route: false,
         handle: ConnectionHandle { slot: 0, serial: 0 },
         peer: Some(peer),
         has_fleet_extension: true,
