@@ -244,6 +244,16 @@ impl Endpoint {
             .all(|connection| connection.handshake().is_some() || !connection.is_active())
     }
 
+    /// Whether any link has an overdue packet, has failed, or has an RTT far above its minimum.
+    pub fn has_late_link(&self) -> bool {
+        (self.core.context.links.iter()).any(|(_, link)| link.is_late())
+    }
+
+    /// Client: [`ConnectionRef::gateway`] of the connection `handle`, which is not updated afterwards.
+    pub fn find_gateway(&self, handle: ConnectionHandle) -> Option<crate::GatewayId> {
+        self.core.connections.get(handle)?.registration.gateway
+    }
+
     /// The state of every link.
     pub fn link_stats(&self) -> impl Iterator<Item = LinkStats> {
         let links = &self.core.context.links;

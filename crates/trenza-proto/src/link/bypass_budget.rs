@@ -57,7 +57,17 @@ impl Link {
             LinkHealth::Suspect => health.last_probe() + MAX_SILENCE_COST,
             LinkHealth::Failed | LinkHealth::Unproven => Instant::ZERO,
         };
-        share_time.max(self.next_bypass_time(now))
+        let copy_time = health.last_probe() + self.standing_delay.get_copy_interval(now);
+        share_time.max(copy_time).max(self.next_bypass_time(now))
+    }
+
+    /// The least time between two stall probes of one connection, while acknowledgments arrive late.
+    pub(crate) fn get_copy_interval(&self, now: Instant) -> Duration {
+        let interval = self.standing_delay.get_copy_interval(now);
+        match self.is_to_standby_gateway() {
+            true => interval * STANDBY_FACTOR,
+            false => interval,
+        }
     }
 
     pub(crate) fn charge_bypass_packet(&mut self, now: Instant) {

@@ -20,6 +20,7 @@ mod reachability;
 mod rebinding;
 mod reordering;
 mod reservation;
+mod standing_delay;
 mod table;
 mod undersized;
 mod validation;
@@ -87,6 +88,7 @@ pub(crate) struct Link {
     pub(crate) congestion: Congestion,
     pub(crate) health: Health,
     pub(crate) overload: LinkOverload,
+    pub(crate) standing_delay: standing_delay::StandingDelay,
     pub(crate) meter: LinkMeter,
     bulk_limit: bulk_limit::BulkLimit,
     bypass_budget: bypass_budget::BypassBudget,
@@ -138,6 +140,7 @@ impl Link {
             congestion: Congestion::new(algorithm, now),
             health: Health::new(now),
             overload: LinkOverload::default(),
+            standing_delay: Default::default(),
             meter: LinkMeter::default(),
             bulk_limit: Default::default(),
             bypass_budget: Default::default(),
@@ -276,6 +279,14 @@ impl Link {
 
     pub(crate) fn is_working(&self) -> bool {
         self.health.is_working() && !self.is_down
+    }
+
+    /// Whether a packet is overdue, or acknowledgments come through a long queue.
+    pub(crate) fn is_late(&self) -> bool {
+        matches!(
+            self.health.state(),
+            LinkHealth::Suspect | LinkHealth::Failed
+        ) || self.rtt.latest() > self.rtt.min() + MAX_RTT_MARGIN
     }
 
     /// Whether the link answers small packets only. A client's new link then fails its padded validation.

@@ -96,6 +96,10 @@ impl<'a> PathRecovery<'a> {
         // never acknowledge there.
         let proves_link = is_own_link
             || (!self.owner.has_fleet_extension && link.health.state() != LinkHealth::Healthy);
+        if is_own_link && is_current && number == largest && link.rtt.has_sample() {
+            let excess = (now - sent_time).saturating_sub(delay + link.rtt.min());
+            link.standing_delay.record_sample(now, excess);
+        }
         if has_sample {
             link.rtt
                 .update(now, now - sent_time, delay.min(self.owner.max_ack_delay));

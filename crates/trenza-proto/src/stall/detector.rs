@@ -7,6 +7,7 @@ use super::{Attempt, ProbeTarget};
 use crate::{Instant, PathId};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// The probes of frames that concern no stream, such as connection IDs, wait this long for the streams'
 /// probes.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
@@ -120,6 +121,13 @@ impl StallDetector {
     /// A scan has found that the oldest target has waited since `earliest`.
     pub(super) fn on_scanned(&mut self, now: Instant, earliest: Instant) {
         self.next_scan = (earliest + self.get_unsent_timeout(now)).max(now + MIN_SCAN_INTERVAL);
+    }
+
+    /// No link can carry a probe of the target that has waited since `earliest`. A link's return causes a scan.
+    pub(super) fn postpone_scan(&mut self, now: Instant, earliest: Instant) {
+        self.next_scan = self
+            .next_scan
+            .max(now + MAX_SCAN_INTERVAL.min(now - earliest));
     }
 
     /// The further packets of one probe do not postpone its repetition.

@@ -124,6 +124,9 @@ impl StallRecovery<'_> {
             stalled.extend((now - since >= timeout).then_some(entry));
         }
         self.detector.on_scanned(now, earliest);
+        if self.list_working_links().next().is_none() {
+            self.detector.postpone_scan(now, earliest);
+        }
         stalled.sort_unstable();
         if stalled.len() > MAX_FLOW_COUNT {
             stalled.truncate(OVERLOAD_PROBE_COUNT);

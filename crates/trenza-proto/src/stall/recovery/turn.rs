@@ -202,7 +202,8 @@ impl StallRecovery<'_> {
                 link.get_stall_rtt(),
                 link.probe_timeout(),
                 stalled_count,
-            );
+            )
+            .max(link.get_copy_interval(now));
         self.detector.on_probe_sent(now, repeat_time);
         true
     }
