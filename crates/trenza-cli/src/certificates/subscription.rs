@@ -71,7 +71,13 @@ async fn subscribe(
     inbox: &ListInbox,
     relays: &Relays,
 ) -> Result<()> {
-    let mut stream = open_subscription(endpoint, connection, class).await?;
+    let mut stream = loop {
+        match open_subscription(endpoint, connection, class).await {
+            Ok(stream) => break stream,
+            // The connection may be at its limit of streams.
+            Err(_) => sleep(SCAN_INTERVAL).await,
+        }
+    };
     inbox.receive_update(&mut stream).await?;
     relays.send_modify(|relays| relays.push(connection.clone()));
     let _guard = scopeguard::guard((), |()| {

@@ -282,3 +282,49 @@ fn eight_thousand_vehicles_enrol_within_two_minutes() {
     });
     println!("8,000 enrolments took {duration:.1?}");
 }
+
+#[test]
+fn directories_of_earlier_releases_get_an_intermediate_and_renew_their_certificates() {
+    for release in ["0.1.0", "6558d14"] {
+        let testbed = create_clean_testbed(1, 1, 200);
+        let archive = format!(
+            "{}/tests/fixtures/stored-{release}.tar.gz",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        run_script(
+            &testbed,
+            &format!("rm -r pki; tar xf '{archive}' pki; cp pki/ca.pem old-ca.pem"),
+        );
+        take_root_offline(&testbed);
+        let _server = start_server(&testbed);
+        let output = run_script(
+            &testbed,
+            r#"
+            create_request new ambulance-001
+            post simplereenroll new --cert pki/ambulance-002.pem --key pki/ambulance-002.key
+            post simplereenroll new --cert pki/ambulance-001.pem --key pki/ambulance-001.key; decode new
+            "#,
+        );
+        assert_eq!(output, "403 200 ");
+        let (mut testbed, files) = (
+            testbed,
+            toml::toml! { tls = { ca = "old-ca.pem", certificate = "new.pem", private_key = "new.key" } },
+        );
+        testbed.agents[0].merge_config(files).unwrap();
+        run_successfully(&mut testbed.agents[0].create_command("check"));
+    }
+}
+
+#[test]
+fn a_gateway_certificate_is_not_a_certificate_servers() {
+    let authority = trenza::pki::Authority::generate().unwrap();
+    let gateway = authority
+        .issue_credentials(trenza::pki::Role::Gateway, "gateway.test")
+        .unwrap();
+    let (verifier, now) = (
+        trenza::PeerVerifier::new(&gateway).unwrap(),
+        rustls::pki_types::UnixTime::now(),
+    );
+    let result = verifier.verify_certificate_server(&gateway.certificates, now);
+    assert_eq!(result, Err(rustls::CertificateError::InvalidPurpose.into()));
+}

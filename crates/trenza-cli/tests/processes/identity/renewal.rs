@@ -260,3 +260,74 @@ fn an_old_list_is_signed_again_and_reaches_the_vehicle() {
     wait_until("a fresh list", || get_age_s() < DAY.as_secs());
     wait_for_status(&testbed.agents[0], "/credentials/revoked_count", 1);
 }
+
+#[test]
+fn the_old_certificate_stays_while_no_gateway_accepts_the_new_one() {
+    let mut testbed = create_fleet(1, 1);
+    replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+    take_root_offline(&testbed);
+    freeze_list_files(&mut testbed);
+    // Only the gateway has a list that revokes the server's intermediate authority.
+    run_successfully(
+        std::process::Command::new("cp")
+            .args(["-r", "pki", "copy"])
+            .current_dir(testbed.directory()),
+    );
+    let intermediate = std::fs::read_dir(testbed.directory().join("copy/intermediates"))
+        .unwrap()
+        .next()
+        .unwrap();
+    let path = intermediate.unwrap().path();
+    run_cert(
+        &testbed,
+        &format!(
+            "revoke --directory copy --root-key root.key --certificate {}",
+            path.display()
+        ),
+    );
+    testbed.gateways[0]
+        .merge_config(toml::toml! { tls = { revocation_list = "copy/ca.crl" } })
+        .unwrap();
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    let (connection, agent) = (
+        testbed.connect(0, Service::Monitor).unwrap(),
+        &testbed.agents[0],
+    );
+    wait_until("a refused handshake", || {
+        agent.read_log().contains("no gateway has accepted")
+    });
+    exchange_bytes(&connection);
+    exchange_bytes(&testbed.connect(0, Service::Monitor).unwrap());
+    assert!(
+        !agent
+            .state_directory()
+            .join("renewed-identity.pem")
+            .exists()
+    );
+    assert_eq!(list_records(&testbed, "ambulance-001").len(), 3);
+}
+
+#[test]
+fn a_link_that_carries_only_realtime_carries_renewals_and_revocations() {
+    let mut testbed = create_fleet(1, 1);
+    replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+    freeze_list_files(&mut testbed);
+    run_cert(&testbed, "revoke --name connector.test");
+    let gateway = testbed.get_gateway_address(0).to_string();
+    let listen = testbed.get_forward_address(0, Service::Monitor).to_string();
+    let agent = &mut testbed.agents[0];
+    for key in ["links", "forwards"] {
+        agent.remove_config_key(key).unwrap();
+    }
+    let config = toml::toml! {
+        gateways = [gateway]
+        links = [{ name = "satellite", address = "127.0.0.1", classes = ["realtime"] }]
+        forwards = [{ service = "monitor", tcp_listen = listen, class = "realtime" }]
+    };
+    agent.merge_config(config).unwrap();
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/credentials/renewal/renewal_count", 1);
+    wait_for_status(&testbed.agents[0], "/credentials/revoked_count", 1);
+}
