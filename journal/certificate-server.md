@@ -23,6 +23,8 @@ requests while a revocation waits. Networks are reserved when the token is made;
   Received lists therefore travel with their intermediates, and need a verified signature.
 - `retain_revocations` lets an older list replace a newer one with the same entries, which would discard a fresh signed time. Received lists are
   a separate input, merged so that their order does not matter.
+- The new certificate was first tried with `set_credentials`, which the next reload of the files undoes. A vehicle's first list arrives just as its
+  overdue renewal starts, and one run in six lost that race. The reloader now holds the trial identity itself.
 - A server whose clock jumps ahead would sign a time past the gateways' expiry, and lock out every vehicle with an unset clock. It signs again only just after
   a gateway's certificate was valid by its clock.
 

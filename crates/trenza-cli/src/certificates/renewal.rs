@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::join;
 use tokio::task::spawn_blocking;
@@ -122,7 +122,6 @@ impl Renewer {
             let result = self.renew_certificate(connection, &identity).await;
             let error = result.as_ref().err().map(|error| format!("{error:#}"));
             self.record_result(error);
-            // A late connection is accepted or refused only after the client's part of the handshake.
             match result {
                 Ok(())
                     if compute_due_time_s(&self.get_identity())
@@ -208,26 +207,14 @@ impl Renewer {
                 .context("the new certificate is not valid by this clock and tls.ca")
                 .into());
         }
-        let old = self.get_credentials();
         let new = Credentials {
             certificates,
             private_key: key.to_der(),
-            ..old.clone()
+            ..self.get_credentials()
         };
-        let result = self.adopt_identity(new).await;
-        if result.is_err() {
-            let Credentials {
-                certificates,
-                private_key,
-                ..
-            } = old;
-            self.set_credentials(Credentials {
-                certificates,
-                private_key,
-                ..self.get_credentials()
-            })
-            .await?;
-        }
+        self.set_trial_identity(Some(new.clone())).await?;
+        let result = self.confirm_and_save_identity(new).await;
+        self.set_trial_identity(None).await?;
         Ok(result?)
     }
 
@@ -260,9 +247,8 @@ impl Renewer {
         Ok(result.map_err(anyhow::Error::from)?)
     }
 
-    /// Uses `new` for a handshake, and then saves it.
-    async fn adopt_identity(self: &Arc<Self>, new: Credentials) -> Result<()> {
-        self.set_credentials(new.clone()).await?;
+    /// Saves `new`, which is on trial, once a gateway has accepted a handshake.
+    async fn confirm_and_save_identity(self: &Arc<Self>, new: Credentials) -> Result<()> {
         let confirm = async {
             let connection = self.endpoint.connect(self.class.into()).await?;
             // A server verifies the client's certificate before it acknowledges any stream's data.
@@ -277,10 +263,6 @@ impl Renewer {
             .context("no answer")
             .flatten())
         .context("no gateway has accepted the new certificate")?;
-        ensure!(
-            self.get_credentials().certificates == new.certificates,
-            "the credentials changed during the renewal"
-        );
         let renewer = Arc::clone(self);
         run_blocking(move || {
             let directory = &renewer.state_directory;
@@ -300,9 +282,9 @@ impl Renewer {
         .await
     }
 
-    async fn set_credentials(&self, credentials: Credentials) -> Result<()> {
+    async fn set_trial_identity(&self, trial: Option<Credentials>) -> Result<()> {
         let endpoint = self.endpoint.clone();
-        run_blocking(move || Ok(endpoint.set_credentials(credentials)?)).await
+        run_blocking(move || Ok(endpoint.set_trial_identity(trial)?)).await
     }
 }
 

@@ -63,6 +63,8 @@ struct GuardState {
     source: Source,
     /// What was last applied of `source`.
     loaded: Credentials,
+    /// Its certificates and key take the place of those of `loaded`, whatever else changes.
+    trial: Option<Credentials>,
     identity_check: IdentityCheck,
     /// The chains of current peers that the current verifier has accepted.
     verified: HashMap<Vec<CertificateDer<'static>>, Validity>,
@@ -101,6 +103,7 @@ impl CredentialReloader {
         let state = Mutex::new(GuardState {
             source,
             loaded: credentials.clone(),
+            trial: None,
             identity_check: |_| Ok(()),
             verified: HashMap::new(),
             identity: PeerIdentity::new(credentials.certificates.clone()),
@@ -226,6 +229,16 @@ impl CredentialReloader {
         Ok(())
     }
 
+    pub fn set_trial_identity(&self, trial: Option<Credentials>) -> Result<(), EndpointError> {
+        let mut state = self.state.lock();
+        let credentials = replace_identity(&state.loaded, trial.as_ref());
+        if !are_equal(&credentials, &self.credentials.borrow()) {
+            self.apply_credentials(&mut state, &credentials)?;
+        }
+        state.trial = trial;
+        Ok(())
+    }
+
     pub fn watch_verifier(&self) -> watch::Receiver<PeerVerifier> {
         self.verifier.subscribe()
     }
@@ -266,7 +279,7 @@ impl CredentialReloader {
             Source::Channel(receiver) => receiver.borrow().clone(),
         };
         if !are_equal(&loaded, &state.loaded) {
-            match self.apply_credentials(state, &loaded) {
+            match self.apply_credentials(state, &replace_identity(&loaded, state.trial.as_ref())) {
                 Ok(()) => {
                     state.loaded = loaded;
                     tracing::info!("reloaded the credentials");
@@ -516,5 +529,14 @@ impl CredentialReloader {
             }
             result => result.map(|()| peer.find_next_expiry(now)),
         }
+    }
+}
+
+/// `credentials`, with the certificates and the key of `owner` if there is one.
+fn replace_identity(credentials: &Credentials, owner: Option<&Credentials>) -> Credentials {
+    Credentials {
+        authorities: credentials.authorities.clone(),
+        revocation_lists: credentials.revocation_lists.clone(),
+        ..owner.unwrap_or(credentials).clone()
     }
 }

@@ -222,6 +222,12 @@ impl Endpoint {
         self.0.reloader.set_credentials(&credentials)
     }
 
+    /// Presents the certificates and the key of `trial` instead of the source's, until a call with `None`. The
+    /// source's authorities and revocation lists still apply, and nothing of `trial` is saved. It blocks.
+    pub fn set_trial_identity(&self, trial: Option<Credentials>) -> Result<(), EndpointError> {
+        self.0.reloader.set_trial_identity(trial)
+    }
+
     /// Takes the lists of `bundle` that a trusted authority has signed. Within a second they apply beside the
     /// [credential files](crate::CredentialSource::Files), and are saved in the state directory. It blocks
     /// while it verifies signatures.

@@ -262,6 +262,23 @@ fn an_old_list_is_signed_again_and_reaches_the_vehicle() {
 }
 
 #[test]
+fn lists_that_change_during_a_renewal_do_not_fail_it() {
+    let mut testbed = create_fleet(1, 1);
+    replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    let get_renewal = || get_status(&testbed.agents[0])["credentials"]["renewal"].clone();
+    wait_until("the renewal", || {
+        run_cert(&testbed, "revoke --name connector.test");
+        testbed.agents[0]
+            .send_signal(rustix::process::Signal::HUP)
+            .unwrap();
+        get_renewal()["renewal_count"] == 1
+    });
+    assert_eq!(get_renewal()["failure_count"], 0);
+}
+
+#[test]
 fn the_old_certificate_stays_while_no_gateway_accepts_the_new_one() {
     let mut testbed = create_fleet(1, 1);
     replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
