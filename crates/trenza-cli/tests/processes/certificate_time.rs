@@ -15,7 +15,7 @@ use trenza_testbed::{Node, Service, Testbed};
 use crate::operations::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
-const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
+pub const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 const CLOCK_AT_1970: &str = "@1970-01-02 00:00:00";
 
 /// Sets the clock of a node from [`start_with_clock`], in libfaketime's format.

@@ -10,6 +10,7 @@ use trenza_pki::est::{Client, ClientError, Enrolment, VehicleKey};
 use trenza_pki::{AuthorityDirectory, Token, TokenRequest};
 use trenza_testbed::{Process, Service, Testbed};
 
+use crate::certificate_time::FAKETIME_LIBRARY;
 use crate::operations::*;
 
 pub fn get_server_address(testbed: &Testbed) -> SocketAddr {
@@ -30,6 +31,17 @@ pub fn start_server(testbed: &Testbed) -> Process {
 #[track_caller]
 pub fn run_cert(testbed: &Testbed, arguments: &str) -> String {
     run_successfully(&mut create_cert_command(testbed, arguments))
+}
+
+/// Runs the command with its clock shifted by `offset`, in libfaketime's format.
+#[track_caller]
+pub fn run_cert_at(testbed: &Testbed, arguments: &str, offset: &str) -> String {
+    let mut command = create_cert_command(testbed, arguments);
+    run_successfully(
+        command
+            .env("LD_PRELOAD", FAKETIME_LIBRARY)
+            .env("FAKETIME", offset),
+    )
 }
 
 /// The entries of `cert list` for `name`, oldest first.
@@ -141,17 +153,7 @@ fn enroll_can_be_repeated_and_keeps_a_working_identity() {
     run_cert(&testbed, "revoke --name gone");
     run_cert(&testbed, "init --directory foreign");
     let foreign = run_cert(&testbed, "token --directory foreign --name van");
-    let mut command = Command::new("faketime");
-    command.args([
-        "-f",
-        "-8d",
-        crate::support::PROGRAM,
-        "cert",
-        "token",
-        "--name",
-        "van",
-    ]);
-    let expired = run_successfully(command.current_dir(testbed.directory()));
+    let expired = run_cert_at(&testbed, "token --name van", "-8d");
     assert_failure(&mut enrol(&token), "Connection refused");
     let server = start_server(&testbed);
     assert_failure(&mut enrol("text"), "malformed");

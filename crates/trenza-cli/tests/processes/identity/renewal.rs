@@ -7,7 +7,7 @@ use trenza::pki::{Authority, Role};
 use trenza_testbed::{Connection, Node, Service, Testbed};
 
 use super::enrolment::{
-    get_server_address, list_records, run_cert, start_server, take_root_offline,
+    get_server_address, list_records, run_cert, run_cert_at, start_server, take_root_offline,
 };
 use crate::operations::*;
 
@@ -236,18 +236,8 @@ fn a_revocation_reaches_every_process_and_outlasts_restarts() {
 #[test]
 fn an_old_list_is_signed_again_and_reaches_the_vehicle() {
     let mut testbed = create_fleet(1, 1);
-    let mut command = std::process::Command::new("faketime");
     run_cert(&testbed, "issue --role vehicle --name retired");
-    command.args([
-        "-f",
-        "-3d",
-        crate::support::PROGRAM,
-        "cert",
-        "revoke",
-        "--name",
-        "retired",
-    ]);
-    run_successfully(command.current_dir(testbed.directory()));
+    run_cert_at(&testbed, "revoke --name retired", "-3d");
     freeze_list_files(&mut testbed);
     testbed.start().unwrap();
     let get_age_s = || {
