@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::config::{AgentConfig, Config};
@@ -64,7 +64,15 @@ enum Command {
 
 /// Runs the subcommand that the process's arguments name, and prints its error.
 pub fn run_command_line() -> ExitCode {
-    let result = run_command(Arguments::parse().command);
+    report_result(run_command::<true>(Arguments::parse().command))
+}
+
+/// Like [`run_command_line`], but links only the subcommands that a vehicle needs.
+pub fn run_vehicle_command_line() -> ExitCode {
+    report_result(run_command::<false>(Arguments::parse().command))
+}
+
+fn report_result(result: Result<()>) -> ExitCode {
     let is_log_writable = daemon::flush_log();
     match result {
         Ok(()) => ExitCode::SUCCESS,
@@ -77,8 +85,18 @@ pub fn run_command_line() -> ExitCode {
     }
 }
 
-fn run_command(command: Command) -> Result<()> {
+fn run_command<const HAS_BACKEND: bool>(command: Command) -> Result<()> {
     match command {
+        Command::Gateway(_)
+        | Command::Connector(_)
+        | Command::Store(_)
+        | Command::Cert(_)
+        | Command::Demo(_)
+        | Command::Emulate(_)
+            if !HAS_BACKEND =>
+        {
+            bail!("this program is built for vehicles; that subcommand needs the full program")
+        }
         Command::Gateway(arguments) => gateway::run(&arguments),
         Command::Connector(arguments) => run_on_main_thread(connector::run(&arguments)),
         Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
