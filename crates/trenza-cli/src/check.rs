@@ -17,7 +17,7 @@ use crate::config::{AnyConfig, Name, Role, TlsFiles};
 use crate::routing;
 use crate::status::describe_expiry;
 
-pub fn run(path: &Path) -> Result<()> {
+pub fn run<const HAS_BACKEND: bool>(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
     let config = AnyConfig::load(path)?;
     let tunnel = routing::build_options(&config);
@@ -35,6 +35,9 @@ pub fn run(path: &Path) -> Result<()> {
             (config.tls, config.state_directory, Role::Vehicle)
         }
         AnyConfig::Connector(config) => (config.tls, config.state_directory, Role::Connector),
+        AnyConfig::Gateway(_) if !HAS_BACKEND => {
+            bail!("{}: a gateway's file needs the full program", describe())
+        }
         AnyConfig::Gateway(config) => {
             config.load_ticket_secret().with_context(describe)?;
             config.ensure_features().with_context(describe)?;

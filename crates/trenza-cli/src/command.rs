@@ -107,7 +107,7 @@ fn run_command<const HAS_BACKEND: bool>(command: Command) -> Result<()> {
         Command::Cert(arguments) => cert::run(&arguments),
         Command::Enrol(arguments) => run_on_main_thread(enrol::run(&arguments)),
         Command::Tunnel(command) => routing::run(&command),
-        Command::Check(argument) => check::run(&argument.config),
+        Command::Check(argument) => check::run::<HAS_BACKEND>(&argument.config),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Emulate(arguments) => emulate::run(arguments),
         Command::Completions { shell } => {
