@@ -70,6 +70,11 @@ impl Link {
         }
     }
 
+    /// The least time between one connection's stall probes that a reported or a measured queue causes.
+    pub(crate) fn get_probe_spacing(&self, now: Instant) -> Duration {
+        (self.overload.get_queue_delay(now)).max(self.get_copy_interval(now))
+    }
+
     pub(crate) fn charge_bypass_packet(&mut self, now: Instant) {
         self.bypass_budget.last_packet_time = now;
     }

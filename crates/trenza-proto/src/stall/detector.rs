@@ -7,7 +7,8 @@ use super::{Attempt, ProbeTarget};
 use crate::{Instant, PathId};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// If a queue disappears, the first probe is still within the recovery bound.
+const MAX_SCAN_INTERVAL: Duration = Duration::from_millis(600);
 /// The probes of frames that concern no stream, such as connection IDs, wait this long for the streams'
 /// probes.
 const CONNECTION_CONTROL_DELAY: Duration = Duration::from_secs(2);
@@ -27,6 +28,8 @@ pub(crate) struct PendingProbe {
 pub(crate) struct StallDetector {
     /// `NEVER` while nothing waits for an acknowledgment.
     next_scan: Instant,
+    /// A scan before this time would find no link that takes a probe.
+    idle_end: Instant,
     /// Nothing is probed again before this time, so that the latest probe can be acknowledged first.
     repeat_time: Instant,
     /// Since when control frames have been pending or in flight, with none acknowledged.
@@ -43,6 +46,7 @@ impl Default for StallDetector {
     fn default() -> Self {
         Self {
             next_scan: Instant::NEVER,
+            idle_end: Instant::ZERO,
             repeat_time: Instant::ZERO,
             control_wait_start: Instant::NEVER,
             pending: Vec::new(),
@@ -115,19 +119,25 @@ impl StallDetector {
     }
 
     pub(super) fn cancel_scan(&mut self) {
-        self.next_scan = Instant::NEVER;
+        (self.next_scan, self.idle_end) = (Instant::NEVER, Instant::ZERO);
     }
 
-    /// A scan has found that the oldest target has waited since `earliest`.
-    pub(super) fn on_scanned(&mut self, now: Instant, earliest: Instant) {
-        self.next_scan = (earliest + self.get_unsent_timeout(now)).max(now + MIN_SCAN_INTERVAL);
+    /// A scan has found that the oldest target has waited since `earliest`. No link takes another probe within
+    /// `probe_spacing`, which is `None` if none works. A change of the links causes a scan at once.
+    pub(super) fn on_scanned(
+        &mut self,
+        now: Instant,
+        earliest: Instant,
+        probe_spacing: Option<Duration>,
+    ) {
+        let interval = probe_spacing.unwrap_or(now - earliest).min(now - earliest);
+        self.idle_end = now + interval.clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
+        self.next_scan = (earliest + self.get_unsent_timeout(now)).max(self.idle_end);
     }
 
-    /// No link can carry a probe of the target that has waited since `earliest`. A link's return causes a scan.
-    pub(super) fn postpone_scan(&mut self, now: Instant, earliest: Instant) {
-        self.next_scan = self
-            .next_scan
-            .max(now + MAX_SCAN_INTERVAL.min(now - earliest));
+    /// Arms the scan for a target that may have started to wait now.
+    pub(super) fn watch_targets(&mut self, now: Instant) {
+        self.schedule_scan((now + self.get_unsent_timeout(now)).max(self.idle_end));
     }
 
     /// The further packets of one probe do not postpone its repetition.

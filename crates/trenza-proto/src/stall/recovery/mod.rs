@@ -63,8 +63,7 @@ impl StallRecovery<'_> {
                 }
             }
         }
-        self.detector
-            .schedule_scan(now + self.detector.get_unsent_timeout(now));
+        self.detector.watch_targets(now);
         if self.detector.next_scan() > now {
             return false;
         }
@@ -123,10 +122,10 @@ impl StallRecovery<'_> {
             earliest = earliest.min(since);
             stalled.extend((now - since >= timeout).then_some(entry));
         }
-        self.detector.on_scanned(now, earliest);
-        if self.list_working_links().next().is_none() {
-            self.detector.postpone_scan(now, earliest);
-        }
+        let spacings = self
+            .list_working_links()
+            .map(|link| link.get_probe_spacing(now));
+        self.detector.on_scanned(now, earliest, spacings.min());
         stalled.sort_unstable();
         if stalled.len() > MAX_FLOW_COUNT {
             stalled.truncate(OVERLOAD_PROBE_COUNT);
