@@ -186,6 +186,7 @@ impl Host {
                 Duration::from_nanos(context.now)
             );
         }
+        self.feeds.update_hop_checks(now, &mut self.endpoint);
         self.pending_event = self.endpoint.poll_event();
         self.pending_event.is_some()
     }

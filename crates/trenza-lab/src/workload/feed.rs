@@ -74,8 +74,13 @@ impl<P> Feed<P> {
 
     /// Does all that the pipes allow, and returns when to poll again at the latest.
     pub fn poll(&mut self, context: &mut Context, attempt: u32, pipes: &mut impl Pipes<P>) -> Time {
+        (self.stream).receive(Instant::from_nanos(context.now), pipes, context.buffer);
+        self.advance(context, attempt, pipes)
+    }
+
+    /// The part of [`poll`](Self::poll) that follows the reads.
+    fn advance(&mut self, context: &mut Context, attempt: u32, pipes: &mut impl Pipes<P>) -> Time {
         let now = Instant::from_nanos(context.now);
-        self.stream.receive(now, pipes, context.buffer);
         let timeout = match self.is_sender {
             true => self.write_messages(context, attempt),
             false => self.read_messages(context, attempt),
@@ -147,6 +152,9 @@ pub struct NodeFeed<S, R> {
     /// Until the attachment's first frame has arrived.
     start: Option<Box<FeedStart<S, R>>>,
     feed: Option<Feed<(S, R)>>,
+    timeout: Time,
+    /// Whether the latest poll has left bytes unwritten.
+    is_blocked: bool,
 }
 
 impl<S, R> NodeFeed<S, R> {
@@ -154,6 +162,8 @@ impl<S, R> NodeFeed<S, R> {
         Self {
             start: Some(Box::new((flow, (send, receive), Decoder::default()))),
             feed: None,
+            timeout: 0,
+            is_blocked: false,
         }
     }
 
@@ -164,7 +174,12 @@ impl<S, R> NodeFeed<S, R> {
         attempt: u32,
         transport: &mut impl Transport<S, R>,
     ) -> Option<Time> {
-        let pipes = &mut ConnectionPipes(transport, PhantomData);
+        let pipes = &mut ConnectionPipes {
+            transport,
+            has_input: false,
+            is_blocked: false,
+            marker: PhantomData,
+        };
         while let Some((flow, mut pipe, mut decoder)) = self.start.take().map(|start| *start) {
             let mut byte = [0];
             let Ok(length) = pipes.read(&mut pipe, &mut byte) else {
@@ -191,24 +206,42 @@ impl<S, R> NodeFeed<S, R> {
             }
         }
         let feed = self.feed.as_mut()?;
-        let timeout = feed.poll(context, attempt, pipes);
-        (!feed.stream.is_drained()).then_some(timeout)
+        (feed.stream).receive(Instant::from_nanos(context.now), pipes, context.buffer);
+        // A connection's feeds share one task, which each event of any of them wakes.
+        if pipes.has_input || self.is_blocked || self.timeout <= context.now {
+            self.timeout = feed.advance(context, attempt, pipes);
+            self.is_blocked = pipes.is_blocked;
+            return (!feed.stream.is_drained()).then_some(self.timeout);
+        }
+        Some(self.timeout)
     }
 }
 
-struct ConnectionPipes<'a, T, P>(&'a mut T, PhantomData<P>);
+/// The pipes of a node's feed during one poll.
+struct ConnectionPipes<'a, T, P> {
+    transport: &'a mut T,
+    /// Whether a read has returned bytes or an error.
+    has_input: bool,
+    /// Whether a write has taken nothing.
+    is_blocked: bool,
+    marker: PhantomData<P>,
+}
 
 impl<S, R, T: Transport<S, R>> Pipes<(S, R)> for ConnectionPipes<'_, T, (S, R)> {
     fn read(&mut self, (_, receive): &mut (S, R), buffer: &mut [u8]) -> Result<usize, PipeError> {
-        convert_result(self.0.read(receive, buffer))
+        let result = convert_result(self.transport.read(receive, buffer));
+        self.has_input |= result != Ok(0);
+        result
     }
 
     fn write(&mut self, (send, _): &mut (S, R), data: &[u8]) -> Result<usize, PipeError> {
-        convert_result(self.0.write(send, data).map(Some))
+        let result = convert_result(self.transport.write(send, data).map(Some));
+        self.is_blocked |= result == Ok(0);
+        result
     }
 
     fn close(&mut self, (send, receive): (S, R)) {
-        self.0.abort(send, receive);
+        self.transport.abort(send, receive);
     }
 
     fn get_hop_status(&mut self, _: &(S, R)) -> Option<HopStatus> {

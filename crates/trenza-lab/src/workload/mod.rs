@@ -7,6 +7,7 @@
 
 pub(crate) mod content;
 mod feed;
+mod feed_pipes;
 mod framing;
 pub(crate) mod receipts;
 mod receiver;

@@ -3,18 +3,14 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use trenza_proto::resumable::{Budget, HopStatus, PipeError, Pipes, RouteId, Routes};
-use trenza_proto::{
-    Class, ConnectionEvent, ConnectionHandle, ConnectionRef, DialId, Direction, Endpoint, Event,
-    Instant, StreamId,
-};
+use trenza_proto::resumable::{Budget, RouteId, Routes};
+use trenza_proto::{ConnectionEvent, ConnectionHandle, DialId, Endpoint, Event, Instant};
 
-use super::feed::{Feed, UNKNOWN_ATTEMPT, convert_result};
-use super::{Context, Transport};
+use super::Context;
+use super::feed::{Feed, UNKNOWN_ATTEMPT};
+use super::feed_pipes::{EndpointPipes, FeedConnection, Pipe, PipeStates, find_stream_id};
 use crate::plan::{FlowId, Plan};
 use crate::time::{NEVER, Time};
-
-type Pipe = (ConnectionHandle, StreamId);
 
 #[derive(Default)]
 pub struct Feeds {
@@ -29,22 +25,23 @@ pub struct Feeds {
 struct Entry {
     feed: Feed<Pipe>,
     primary: Option<RouteId>,
+    pipes: PipeStates,
     timeout: Time,
+    /// The time of the feed's deferred check of its hops, while that is needed.
+    hop_check_time: Time,
 }
 
-struct FeedConnection {
-    handle: ConnectionHandle,
-    route: RouteId,
-    pipe_count: usize,
-    /// Nothing else uses it, so it is released with its last pipe.
-    is_retired: bool,
+impl Entry {
+    fn next_timeout(&self) -> Time {
+        self.timeout.min(self.hop_check_time)
+    }
 }
 
 impl Feeds {
     pub fn next_timeout(&self) -> Time {
         self.entries
             .iter()
-            .map(|entry| entry.timeout)
+            .map(Entry::next_timeout)
             .fold(NEVER, Time::min)
     }
 
@@ -78,7 +75,9 @@ impl Feeds {
                     self.entries.push(Entry {
                         feed,
                         primary,
+                        pipes: PipeStates::default(),
                         timeout: 0,
+                        hop_check_time: NEVER,
                     });
                 }
             }
@@ -107,7 +106,7 @@ impl Feeds {
         }
     }
 
-    /// Returns whether the event is the result of the standby's dial.
+    /// Returns whether the event concerns only the feeds.
     pub fn handle_event(&mut self, now: Instant, endpoint: &mut Endpoint, event: &Event) -> bool {
         let (handle, event) = match event {
             Event::Connected { dial, connection } if self.standby_dial == Some(*dial) => {
@@ -118,6 +117,15 @@ impl Feeds {
             Event::Connection(handle, event) => (*handle, event),
             _ => return false,
         };
+        let mut has_pipe = false;
+        for entry in &mut self.entries {
+            if entry.pipes.handle_event(handle, event) {
+                (entry.timeout, has_pipe) = (0, true);
+            }
+        }
+        if find_stream_id(event).is_some() {
+            return has_pipe;
+        }
         if let Some(connection) = self
             .connections
             .iter()
@@ -152,15 +160,12 @@ impl Feeds {
         if self.standby.is_none() && self.standby_dial.is_none() {
             self.standby_dial = Some(endpoint.connect_standby(now));
         }
-        let mut pipes = EndpointPipes {
-            now,
-            endpoint,
-            connections: &mut self.connections,
-        };
         for entry in &mut self.entries {
-            if entry.timeout > context.now {
+            if entry.next_timeout() > context.now {
                 continue;
             }
+            let mut pipes =
+                EndpointPipes::new(now, endpoint, &mut self.connections, &mut entry.pipes);
             let standby = self
                 .standby
                 .filter(|_| pipes.is_independent(self.standby, entry.primary));
@@ -169,6 +174,7 @@ impl Feeds {
                 standby,
             });
             entry.timeout = entry.feed.poll(context, UNKNOWN_ATTEMPT, &mut pipes);
+            entry.hop_check_time = NEVER;
             if let Some(error) = entry.feed.stream.error() {
                 entry
                     .feed
@@ -183,6 +189,17 @@ impl Feeds {
         true
     }
 
+    /// Arms or cancels the deferred checks of the feeds' hops. Call it after the endpoint has run.
+    pub fn update_hop_checks(&mut self, now: Instant, endpoint: &mut Endpoint) {
+        let has_late_link = !self.entries.is_empty() && endpoint.has_late_link();
+        for entry in &mut self.entries {
+            let time = entry
+                .pipes
+                .find_hop_check_time(now, endpoint, has_late_link);
+            entry.hop_check_time = time.map_or(NEVER, Instant::as_nanos);
+        }
+    }
+
     fn add_connection(&mut self, handle: ConnectionHandle) -> RouteId {
         self.route_count += 1;
         let route = RouteId(self.route_count);
@@ -193,87 +210,5 @@ impl Feeds {
             is_retired: false,
         });
         route
-    }
-}
-
-struct EndpointPipes<'a> {
-    now: Instant,
-    endpoint: &'a mut Endpoint,
-    connections: &'a mut [FeedConnection],
-}
-
-impl EndpointPipes<'_> {
-    fn get_connection(&mut self, handle: ConnectionHandle) -> Result<ConnectionRef<'_>, PipeError> {
-        self.endpoint
-            .connection(self.now, handle)
-            .ok_or(PipeError::Closed)
-    }
-
-    /// Whether the routes lead to different gateways.
-    fn is_independent(&mut self, first: Option<RouteId>, second: Option<RouteId>) -> bool {
-        let [first, second] = [first, second].map(|route| {
-            let handle = self
-                .connections
-                .iter()
-                .find(|connection| Some(connection.route) == route)?
-                .handle;
-            self.get_connection(handle).ok()?.gateway()
-        });
-        first != second
-    }
-}
-
-impl Pipes<Pipe> for EndpointPipes<'_> {
-    fn read(&mut self, (handle, id): &mut Pipe, buffer: &mut [u8]) -> Result<usize, PipeError> {
-        convert_result(Transport::read(
-            &mut self.get_connection(*handle)?,
-            id,
-            buffer,
-        ))
-    }
-
-    fn write(&mut self, (handle, id): &mut Pipe, data: &[u8]) -> Result<usize, PipeError> {
-        convert_result(Transport::write(&mut self.get_connection(*handle)?, id, data).map(Some))
-    }
-
-    fn close(&mut self, (handle, id): Pipe) {
-        let connections = self
-            .connections
-            .iter_mut()
-            .filter(|connection| connection.handle == handle);
-        connections.for_each(|connection| connection.pipe_count -= 1);
-        if let Ok(mut connection) = self.get_connection(handle) {
-            connection.abort(id, id);
-        }
-    }
-
-    fn get_hop_status(&mut self, (handle, id): &Pipe) -> Option<HopStatus> {
-        self.get_connection(*handle).ok()?.hop_status(*id)
-    }
-
-    fn replace_standby(&mut self) {
-        self.endpoint.replace_standby(self.now);
-    }
-
-    fn keep_standby(&mut self) {
-        self.endpoint.keep_standby(self.now);
-    }
-
-    fn demote_gateway(&mut self, route: RouteId) {
-        if let Some(connection) = self.connections.iter().find(|each| each.route == route) {
-            self.endpoint.demote_gateway(self.now, connection.handle);
-        }
-    }
-
-    fn open(&mut self, route: RouteId) -> Option<Pipe> {
-        let entry = self
-            .connections
-            .iter_mut()
-            .find(|connection| connection.route == route)?;
-        let mut connection = self.endpoint.connection(self.now, entry.handle)?;
-        let id = connection.open_stream(Direction::Bidirectional)?;
-        connection.set_stream_class(id, Class::Realtime);
-        entry.pipe_count += 1;
-        Some((entry.handle, id))
     }
 }

@@ -80,6 +80,13 @@ pub trait Pipes<P> {
     /// `None` if the pipe is not a QUIC stream. The stream then asks for more frequent reports.
     fn get_hop_status(&mut self, pipe: &P) -> Option<HopStatus>;
 
+    /// The stream has to read its hops' status at `time`, but only if a pipe then has unacknowledged bytes
+    /// or a link is late. Returns when the stream's own timer has to expire for that. A caller that sees each
+    /// acknowledgment may return `NEVER`, and poll the stream only under that condition.
+    fn defer_hop_check(&mut self, time: crate::Instant) -> crate::Instant {
+        time
+    }
+
     /// Client: opens a pipe on `route`. After `None`, the stream tries again later.
     fn open(&mut self, _route: RouteId) -> Option<P> {
         None
