@@ -26,7 +26,7 @@ use trenza_wire::status::{
 };
 use trenza_wire::upload::Manifest;
 
-use self::dialer::Dialer;
+use self::dialer::{Dialer, Dialers};
 use self::forward::Forward;
 use self::report::Reporter;
 use self::tunnel::Tunnel;
@@ -125,25 +125,17 @@ impl Agent {
             &config.state_directory,
             Role::Vehicle,
         );
-        let dial = |purpose, class, target| Dialer::spawn(&endpoint, purpose, class, target);
-
-        // One connection for each forward: a service that stops reading can exhaust only its own
-        // connection's flow control window.
+        let dialers = Dialers::new(&endpoint, &config);
         let mut forwards = Vec::new();
         for forward in &config.forwards {
-            let dialer = dial(
-                forward.service.as_str(),
-                forward.class.into(),
-                Some(forward.into()),
-            );
-            forwards.push(Forward::spawn(forward, dialer, &config.state_directory)?);
+            forwards.push(Forward::spawn(forward, &dialers, &config.state_directory)?);
         }
         let tunnel = (config.tunnel.as_ref().zip(device))
-            .map(|(tunnel, device)| Tunnel::spawn(&config, tunnel, device, &endpoint))
+            .map(|(tunnel, device)| Tunnel::spawn(&config, tunnel, device, &endpoint, &dialers))
             .transpose()?;
         let carries_bulk = config.carries_class(ClassName::Bulk);
         let uploads = Arc::new(UploadRelay::new(
-            carries_bulk.then(|| dial("uploads", Class::Bulk, None)),
+            carries_bulk.then(|| dialers.create("uploads", Class::Bulk, None)),
         ));
         let spool = (config.spool_directory.as_deref())
             .map(|directory| {

@@ -1,100 +1,209 @@
-//! Keeps one QUIC connection established, so that no forwarded connection waits for a handshake.
+//! Keeps a QUIC connection ready for each forward, so that no forwarded connection waits for a handshake.
+//!
+//! Invariant: the number of connections to a gateway does not depend on the number of forwards. Those
+//! of `realtime` share one, and the others another, unless their classes have different links.
 
-mod drain;
 mod lease;
-mod refusals;
+mod pool;
+mod recovery;
+mod selection;
+mod task;
 
-use std::collections::VecDeque;
-use std::pin::pin;
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_util::task::AbortOnDropHandle;
-use tracing::{info, warn};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tracing::info;
 use trenza::resumable::{Client, ClientConfig};
-use trenza::{Class, Connection, ConnectionError, Endpoint, GatewayId};
-use trenza_wire::backoff::Backoff;
-use trenza_wire::protocol::{Refusal, find_error_code};
+use trenza::{Class, Connection, Endpoint};
+use trenza_wire::protocol::{Refusal, Request, Stream};
 use trenza_wire::status::{ConnectionState, ConnectionStatus};
 
-use self::drain::DrainState;
 pub use self::lease::Lease;
-use self::refusals::{MIN_RETURN_DELAY, Refusals};
-use super::subscription::{Target, is_diverted};
+use self::pool::{Pool, PoolHandle};
+use self::selection::Fault;
+use self::task::DialerTask;
+use super::subscription::Target;
+use crate::config::AgentConfig;
 
-/// Longest delay between handshakes. A connection that lasts this long resets the backoff.
-const MAX_REDIAL_DELAY: Duration = Duration::from_secs(3);
 /// How long a user of the connection waits for it to be established.
 pub const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a forward looks for another gateway before it accepts any again.
-const MOVE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The same for a forward without a connection, since a gateway that has refused it may have recovered.
-const FALLBACK_DELAY: Duration = Duration::from_millis(500);
-/// How many gateways that had no connector stay connected, and for how long, in case one gets it first.
-const PREVIOUS_GATEWAY_COUNT: usize = 2;
-const PREVIOUS_GATEWAY_TIMEOUT: Duration = Duration::from_secs(25);
+/// A `realtime` client that is still open after this long is a feed, which sees a reset.
+const FEED_DELAY: Duration = Duration::from_millis(500);
+/// Further reports of a burst of refusals are dropped, since they say the same.
+const MAX_PENDING_FAULT_COUNT: usize = 64;
 
-/// The current connection of one forward, or of the uploads.
+/// Creates the dialers of one agent.
+pub struct Dialers {
+    endpoint: Endpoint,
+    /// By class, the highest class with which it shares connections.
+    groups: watch::Sender<[Class; Class::ALL.len()]>,
+    pools: Mutex<BTreeMap<Class, Weak<PoolHandle>>>,
+}
+
+/// The current connection of one forward, of one class of the tunnel, or of the uploads.
 pub struct Dialer {
     /// What the connection is for, in logs.
     purpose: String,
     pub endpoint: Endpoint,
     pub class: Class,
-    /// `None` for the uploads.
+    /// `None` for the uploads and the tunnel.
     target: Option<Target>,
+    pool: Mutex<Arc<Pool>>,
     current: watch::Sender<Option<Lease>>,
     /// The connection of `current`, for resumable streams, which need no lease.
     connection: watch::Sender<Option<Connection>>,
-    /// The ID of the latest connection on which a gateway has refused the service.
-    refused: watch::Sender<Option<u64>>,
-    /// The same, without the gateways that have only asked for new connections to go elsewhere.
-    failed: Mutex<Option<u64>>,
-    /// The ID of the latest connection whose gateway had no connector.
-    unreachable: Mutex<Option<u64>>,
-    /// The latest of the previous gateways to announce a connector.
-    announced: watch::Sender<Option<GatewayId>>,
-    drain: DrainState,
-    last_error: Mutex<Option<ConnectionError>>,
+    faults: mpsc::Sender<(u64, Fault)>,
+    /// Changes when the current gateway may have a connector that it had lacked.
+    announcements: watch::Sender<()>,
+    /// Has a token for each lease that this dialer has pinned. It is closed, so it can be waited for.
+    pins: TaskTracker,
+    /// When the latest delay notice that the forward has seen was read.
+    notice_time: Mutex<Option<Instant>>,
+    stop: CancellationToken,
 }
 
-impl Dialer {
-    /// Starts the task that dials and redials.
-    pub fn spawn(
-        endpoint: &Endpoint,
+impl Dialers {
+    pub fn new(endpoint: &Endpoint, config: &AgentConfig) -> Arc<Self> {
+        Arc::new(Self {
+            endpoint: endpoint.clone(),
+            groups: watch::Sender::new(group_classes(config)),
+            pools: Mutex::default(),
+        })
+    }
+
+    /// Follows a change of the links' `classes`. Open streams keep their connections.
+    #[allow(dead_code)]
+    pub fn set_links(&self, config: &AgentConfig) {
+        let groups = group_classes(config);
+        (self.groups).send_if_modified(|previous| std::mem::replace(previous, groups) != groups);
+    }
+
+    /// The dialer runs until it is [closed](Dialer::close).
+    pub fn create(
+        self: &Arc<Self>,
         purpose: &str,
         class: Class,
         target: Option<Target>,
-    ) -> Arc<Self> {
-        let dialer = Arc::new(Self {
+    ) -> Arc<Dialer> {
+        let (faults, mut fault_receiver) = mpsc::channel(MAX_PENDING_FAULT_COUNT);
+        let (mut groups, mut handle) = (self.groups.subscribe(), self.find_pool(class));
+        let dialer = Arc::new(Dialer {
             purpose: purpose.to_owned(),
-            endpoint: endpoint.clone(),
+            endpoint: self.endpoint.clone(),
             class,
             target,
-            refused: watch::Sender::new(None),
-            failed: Mutex::default(),
-            unreachable: Mutex::default(),
-            announced: watch::Sender::new(None),
+            pool: Mutex::new(Arc::clone(&handle.pool)),
             current: watch::Sender::new(None),
             connection: watch::Sender::new(None),
-            drain: DrainState::default(),
-            last_error: Mutex::default(),
+            faults,
+            announcements: watch::Sender::new(()),
+            pins: TaskTracker::new(),
+            notice_time: Mutex::default(),
+            stop: CancellationToken::new(),
         });
-        tokio::spawn(Arc::clone(&dialer).run_dial_loop());
+        dialer.pins.close();
+        let (dialers, task_dialer) = (Arc::clone(self), Arc::clone(&dialer));
+        dialer.spawn_task(async move {
+            loop {
+                let task = DialerTask::new(&task_dialer, Arc::clone(&handle.pool));
+                tokio::select! {
+                    never = task.run(&mut fault_receiver) => match never {},
+                    Ok(()) = groups.changed() => handle = dialers.find_pool(class),
+                }
+                *task_dialer.pool.lock().unwrap() = Arc::clone(&handle.pool);
+            }
+        });
         dialer
+    }
+
+    fn find_pool(&self, class: Class) -> Arc<PoolHandle> {
+        let (group, mut pools) = (
+            self.groups.borrow()[class as usize],
+            self.pools.lock().unwrap(),
+        );
+        let handle = pools.get(&group).and_then(Weak::upgrade);
+        let handle = handle.unwrap_or_else(|| Pool::spawn(&self.endpoint, class));
+        pools.insert(group, Arc::downgrade(&handle));
+        handle.pool.add_class(class);
+        handle
+    }
+}
+
+/// The endpoint moves a connection by its default class, so only classes with the same links share one.
+fn group_classes(config: &AgentConfig) -> [Class; Class::ALL.len()] {
+    let list_links = |class: Class| {
+        (config.links.iter())
+            .map(move |link| link.classes.iter().any(|each| class == (*each).into()))
+    };
+    Class::ALL.map(|class| {
+        let is_shared = |other: &Class| {
+            (*other == Class::Realtime) == (class == Class::Realtime)
+                && list_links(*other).eq(list_links(class))
+        };
+        Class::ALL.into_iter().find(is_shared).unwrap_or(class)
+    })
+}
+
+impl Dialer {
+    /// Runs `task` until the dialer is closed.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Ends the dialer's tasks. A connection stays open while another dialer or a stream uses it.
+    pub fn close(&self) {
+        self.stop.cancel();
+        self.publish_lease(None);
     }
 
     /// Returns a pinned lease on the connection that new streams use, waiting for one if there is none.
     pub async fn acquire(&self) -> Result<Lease> {
         let is_usable = |connection: &Connection| self.is_usable(connection);
         let result = timeout(ACQUIRE_TIMEOUT, self.wait_for_lease(is_usable)).await;
-        result.map(Lease::pin).map_err(|_| self.describe_timeout())
+        (result.map(|lease| lease.pin(self.pins.token()))).map_err(|_| self.describe_timeout())
+    }
+
+    /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway. A complete message
+    /// never takes a draining gateway, because the drain's end could cut it unnoticed.
+    pub async fn acquire_direct(&self, has_complete_message: impl Fn() -> bool) -> Result<Lease> {
+        let is_lasting = |each: &Connection| self.is_usable(each) && !each.is_draining();
+        let acquire_for_feed = async {
+            sleep(FEED_DELAY).await;
+            let lease = self.wait_for_lease(|each| self.is_usable(each)).await;
+            (!has_complete_message()).then_some(lease)
+        };
+        let lease = tokio::select! {
+            biased;
+            lease = self.wait_for_lease(is_lasting) => lease,
+            Some(lease) = acquire_for_feed, if self.class == Class::Realtime => lease,
+            () = sleep(ACQUIRE_TIMEOUT) => return Err(self.describe_timeout()),
+        };
+        Ok(lease.pin(self.pins.token()))
+    }
+
+    /// Opens a stream of the dialer's class, which may differ from the connection's default.
+    pub async fn open_stream(&self, connection: &Connection, request: &Request) -> Result<Stream> {
+        let mut stream = Stream::open(connection, request).await?;
+        stream.send.set_class(self.class);
+        Ok(stream)
+    }
+
+    /// Whether a new stream may use the published `connection`.
+    pub fn is_usable(&self, connection: &Connection) -> bool {
+        self.get_pool().is_usable(connection)
     }
 
     pub fn describe_timeout(&self) -> anyhow::Error {
-        let reason = self.get_last_error().unwrap_or("no answer".into());
+        let reason = self
+            .get_pool()
+            .get_last_error()
+            .unwrap_or("no answer".into());
         anyhow!("no connection to a gateway within {ACQUIRE_TIMEOUT:?}: {reason}")
     }
 
@@ -103,11 +212,9 @@ impl Dialer {
     pub fn create_resumable_client(self: &Arc<Self>, config: ClientConfig) -> Client {
         let client = Client::with_primary(&self.endpoint, config, self.watch_connection());
         let (dialer, mut connection_ids) = (Arc::clone(self), client.watch_unreachable());
-        tokio::spawn(async move {
+        self.spawn_task(async move {
             while connection_ids.changed().await.is_ok() {
-                let id = *connection_ids.borrow_and_update();
-                *dialer.unreachable.lock().unwrap() = id;
-                dialer.report_refusal(id);
+                dialer.report_unreachable(*connection_ids.borrow_and_update());
             }
         });
         client
@@ -118,6 +225,11 @@ impl Dialer {
         self.connection.subscribe()
     }
 
+    /// Changes when the current gateway may have a connector that it had lacked.
+    pub fn watch_announcements(&self) -> watch::Receiver<()> {
+        self.announcements.subscribe()
+    }
+
     /// Returns once another connection has replaced that of `lease`.
     pub async fn wait_for_replacement(&self, lease: &Lease) {
         let id = lease.connection.id();
@@ -125,45 +237,82 @@ impl Dialer {
             .await;
     }
 
-    /// Moves to another gateway, because that of the connection `id` cannot serve the forward.
+    /// Moves to another gateway, because that of the connection `id` has refused a stream.
     pub fn report_refusal(&self, id: Option<u64>) {
-        let mut failed = self.failed.lock().unwrap();
-        *failed = id.max(*failed);
-        self.refused.send_modify(|latest| *latest = id.max(*latest));
+        self.report_fault(id, Fault::Refused(Instant::now()));
+    }
+
+    /// Like a refusal, for one that needs no traffic, so that trying the gateways in turn would never end.
+    pub fn report_unreachable(&self, id: Option<u64>) {
+        self.report_fault(id, Fault::Unreachable);
     }
 
     /// Like a refusal, but moves only to a gateway whose service is neither overloaded nor unhealthy.
     pub fn report_diversion(&self, id: u64) {
-        (self.refused).send_modify(|latest| *latest = Some(id).max(*latest));
+        self.report_fault(Some(id), Fault::Diverted);
     }
 
-    /// The present gateway has announced a connector, so an earlier one's announcement causes no move.
-    pub fn report_announcement(&self) {
-        self.announced.send_replace(None);
+    /// Records whether the gateway of the connection `id` takes new streams, even if it drains.
+    pub fn report_serving(&self, id: u64, is_serving: bool) {
+        self.get_pool().report_serving(id, is_serving);
     }
 
     /// Moves to another gateway if `error`, from a stream on `lease`, is a refusal of the service.
     pub fn check_for_refusal(&self, lease: &Lease, error: &anyhow::Error) {
-        if let Some(
-            Refusal::UnknownService | Refusal::ServiceUnreachable | Refusal::ServiceNotConnected,
-        ) = find_error_code(error).and_then(Refusal::from_repr)
+        use Refusal::{ServiceNotConnected, ServiceUnreachable, UnknownService};
+        if let Some(UnknownService | ServiceUnreachable | ServiceNotConnected) =
+            Refusal::find(error)
         {
             self.report_refusal(Some(lease.connection.id()));
         }
     }
 
+    /// The longest delay of `service` that a notice on `connections` has reported since the last call.
+    pub fn take_delay<'a>(
+        &self,
+        connections: impl Iterator<Item = &'a Connection>,
+        service: &str,
+    ) -> Option<Duration> {
+        let (time, delay) = self.get_pool().read_delay(connections, service)?;
+        (self.notice_time.lock().unwrap().replace(time) != Some(time)).then_some(delay)
+    }
+
     pub fn get_status(&self) -> ConnectionStatus {
-        let current = self.current.borrow();
-        let connection = current.as_ref().map(|lease| &lease.connection);
+        let connection = self.connection.borrow().clone();
         ConnectionStatus {
-            state: match connection.map(Connection::is_stalled) {
+            state: match connection.as_ref().map(Connection::is_stalled) {
                 None => ConnectionState::Connecting,
                 Some(true) => ConnectionState::Stalled,
                 Some(false) => ConnectionState::Connected,
             },
-            gateway: connection.and_then(Connection::gateway_name),
-            last_error: self.get_last_error(),
+            gateway: connection.as_ref().and_then(Connection::gateway_name),
+            last_error: self.get_pool().get_last_error(),
         }
+    }
+
+    fn report_fault(&self, id: Option<u64>, fault: Fault) {
+        let _ = id.map(|id| self.faults.try_send((id, fault)));
+    }
+
+    fn get_pool(&self) -> Arc<Pool> {
+        Arc::clone(&self.pool.lock().unwrap())
+    }
+
+    fn get_connection_id(&self) -> Option<u64> {
+        self.connection.borrow().as_ref().map(Connection::id)
+    }
+
+    fn publish_lease(&self, lease: Option<&Lease>) {
+        let connection = lease.map(|lease| lease.connection.clone());
+        if connection.as_ref().map(Connection::id) != self.get_connection_id() {
+            let gateway = connection.as_ref().and_then(Connection::gateway_name);
+            gateway.inspect(|gateway| info!(purpose = self.purpose, gateway, "connected"));
+        } else if !connection.as_ref().is_some_and(Connection::is_draining) {
+            // Only a draining connection that is offered again follows itself.
+            return;
+        }
+        self.current.send_replace(lease.cloned());
+        self.connection.send_replace(connection);
     }
 
     async fn wait_for_lease(&self, predicate: impl Fn(&Connection) -> bool) -> Lease {
@@ -176,190 +325,4 @@ impl Dialer {
             receiver.changed().await.expect("self holds the sender");
         }
     }
-
-    async fn run_dial_loop(self: Arc<Self>) {
-        let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
-        let mut refusals = Refusals::new(Instant::now());
-        let (mut previous, mut was_short) = (None, false);
-        loop {
-            let connect = async {
-                if was_short {
-                    backoff.sleep().await;
-                }
-                loop {
-                    match self.dial(&mut refusals, FALLBACK_DELAY).await {
-                        Ok(connection) => return connection,
-                        Err(error) => self.record_error(error),
-                    }
-                    self.drain.dial_failures.notify_waiters();
-                    backoff.sleep().await;
-                }
-            };
-            let connection = tokio::select! {
-                biased;
-                never = self.offer_draining_connection(previous) => match never {},
-                connection = connect => connection,
-            };
-            let start = Instant::now();
-            previous = Some(self.offer_connections(connection, &mut refusals).await);
-            was_short = start.elapsed() < MAX_REDIAL_DELAY;
-            if !was_short {
-                backoff.reset();
-            }
-        }
-    }
-
-    /// Connects to a gateway that has not refused the service. From `fallback_delay` on, any may win.
-    async fn dial(
-        &self,
-        refusals: &mut Refusals<GatewayId>,
-        fallback_delay: Duration,
-    ) -> Result<Connection, ConnectionError> {
-        let (endpoint, avoided) = (&self.endpoint, refusals.gateways().to_vec());
-        if avoided.is_empty() {
-            return endpoint.connect(self.class).await;
-        }
-        let mut preferred = pin!(endpoint.connect_avoiding(self.class, &avoided));
-        let is_pending = match timeout(fallback_delay, &mut preferred).await {
-            Ok(Ok(connection)) => return Ok(connection),
-            result => result.is_err(),
-        };
-        tokio::select! {
-            Ok(connection) = preferred, if is_pending => Ok(connection),
-            result = endpoint.connect(self.class) => {
-                refusals.clear_gateways();
-                result
-            }
-        }
-    }
-
-    /// Hands out leases on `connection`, and on those that replace it after refusals, until one
-    /// closes or is draining. Returns that one's lease.
-    async fn offer_connections(
-        self: &Arc<Self>,
-        mut connection: Connection,
-        refusals: &mut Refusals<GatewayId>,
-    ) -> Lease {
-        let (purpose, mut previous) = (&self.purpose, VecDeque::new());
-        let lease = loop {
-            info!(purpose, gateway = connection.gateway_name(), "connected");
-            let lease = Lease::new(connection.clone());
-            self.publish_lease(Some(&lease));
-            tokio::select! {
-                () = lease.connection.draining() => break lease,
-                next = self.dial_replacement(&lease, refusals) => connection = next,
-            }
-            self.announced.send_replace(None);
-            if *self.unreachable.lock().unwrap() == Some(lease.connection.id()) {
-                let task = tokio::spawn(Arc::clone(self).watch_previous_gateway(lease));
-                previous.push_front(AbortOnDropHandle::new(task));
-                previous.truncate(PREVIOUS_GATEWAY_COUNT);
-            }
-        };
-        self.publish_lease(None);
-        match connection.close_reason() {
-            Some(error) => self.record_error(error),
-            None => info!(
-                purpose,
-                gateway = connection.gateway_name(),
-                "the connection is draining"
-            ),
-        }
-        lease
-    }
-
-    fn publish_lease(&self, lease: Option<&Lease>) {
-        self.current.send_replace(lease.cloned());
-        (self.connection).send_replace(lease.map(|lease| lease.connection.clone()));
-    }
-
-    /// Keeps the replaced `lease`, since its gateway may get a connector before the present one.
-    async fn watch_previous_gateway(self: Arc<Self>, lease: Lease) {
-        let connection = &lease.connection;
-        tokio::select! {
-            Ok(()) = wait_for_announcement(connection) => drop(self.announced.send_replace(connection.gateway())),
-            () = connection.draining() => {}
-            () = sleep(PREVIOUS_GATEWAY_TIMEOUT) => {}
-        }
-    }
-
-    /// Records the refusal of `gateway`, and waits until the next move is due. That is at once if a
-    /// previous gateway has announced a connector.
-    async fn wait_for_move(&self, gateway: GatewayId, refusals: &mut Refusals<GatewayId>) {
-        let mut announced = self.announced.subscribe();
-        let wait_for_recovery = async { *announced.wait_for(Option::is_some).await.ok()? };
-        tokio::select! {
-            biased;
-            () = sleep_until(refusals.record_refusal(Instant::now(), gateway)) => {}
-            Some(gateway) = wait_for_recovery => {
-                // An announcement skips the backoff only once.
-                self.announced.send_replace(None);
-                refusals.record_recovery(Instant::now(), &gateway);
-            }
-        }
-    }
-
-    /// Waits for a refusal, or for the time to return after one, and dials.
-    async fn dial_replacement(
-        &self,
-        lease: &Lease,
-        refusals: &mut Refusals<GatewayId>,
-    ) -> Connection {
-        let (id, gateway) = (lease.connection.id(), lease.connection.gateway());
-        let mut refused = self.refused.subscribe();
-        // The endpoint never moves a connection that avoids gateways, so one that does not must replace it.
-        let is_avoiding = !refusals.gateways().is_empty();
-        loop {
-            let retry_time = is_avoiding.then(|| Instant::now() + MIN_RETURN_DELAY);
-            let return_time = refusals.get_return_time().or(retry_time);
-            let wait_for_return = async {
-                sleep_until(return_time?).await;
-                lease.wait_until_unpinned().await;
-                Some(())
-            };
-            let wait_for_refusal = async {
-                drop(refused.wait_for(|latest| *latest == Some(id)).await);
-                gateway
-            };
-            tokio::select! {
-                Some(()) = wait_for_return => refusals.clear_gateways(),
-                Some(gateway) = wait_for_refusal => {
-                    self.wait_for_move(gateway, refusals).await;
-                    self.refused.send_replace(None);
-                }
-            }
-            if let Ok(next) = self.dial(refusals, MOVE_TIMEOUT).await
-                && (next.gateway() != gateway || is_avoiding && refusals.gateways().is_empty())
-            {
-                let has_failed = *self.failed.lock().unwrap() == Some(id);
-                match self.target.as_ref().zip(next.gateway()) {
-                    Some((target, other)) if !has_failed && is_diverted(&next, target).await => {
-                        refusals.record_refusal(Instant::now(), other);
-                    }
-                    _ => return next,
-                }
-            }
-        }
-    }
-
-    fn record_error(&self, error: ConnectionError) {
-        if error != ConnectionError::LocallyClosed {
-            warn!(purpose = self.purpose, %error, "connection failed");
-        }
-        *self.last_error.lock().unwrap() = Some(error);
-    }
-
-    fn get_last_error(&self) -> Option<String> {
-        let last_error = self.last_error.lock().unwrap();
-        last_error.as_ref().map(ToString::to_string)
-    }
-}
-
-/// Waits for the empty unidirectional stream by which a gateway announces a new or returned connector.
-pub async fn wait_for_announcement(connection: &Connection) -> Result<(), ConnectionError> {
-    while !matches!(
-        connection.accept_uni().await?.read_with(|_| ()).await,
-        Ok(None)
-    ) {}
-    Ok(())
 }

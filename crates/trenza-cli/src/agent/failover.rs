@@ -62,7 +62,7 @@ impl Failover {
             bypassed: Mutex::default(),
             watches: Mutex::default(),
         });
-        tokio::spawn(Arc::clone(&failover).follow_session());
+        dialer.spawn_task(Arc::clone(&failover).follow_session());
         failover
     }
 

@@ -27,7 +27,7 @@ pub use self::feed::FeedSample;
 use self::feed::FeedState;
 use self::message::MessageQueue;
 use self::service_state::ServiceStates;
-use super::dialer::Dialer;
+use super::dialer::{Dialer, Dialers};
 use super::failover::Failover;
 use crate::config::{ForwardConfig, Protocol};
 
@@ -53,16 +53,18 @@ pub struct Forward {
 }
 
 impl Forward {
-    /// Binds the listener and starts serving it.
+    /// Binds the listener and starts serving it. An error leaves nothing running.
     pub fn spawn(
         config: &ForwardConfig,
-        dialer: Arc<Dialer>,
+        dialers: &Arc<Dialers>,
         state_directory: &Path,
     ) -> Result<Arc<Self>> {
-        let client = resumable::create_client(config, &dialer)?;
-        let failover = Failover::spawn(config, &dialer, &client);
         let create = |listen| {
-            Arc::new(Self {
+            let (purpose, class) = (config.service.as_str(), config.class.into());
+            let dialer = dialers.create(purpose, class, Some(config.into()));
+            let client = resumable::create_client(config, &dialer)?;
+            let failover = Failover::spawn(config, &dialer, &client);
+            anyhow::Ok(Arc::new(Self {
                 config: ForwardConfig {
                     listen,
                     ..config.clone()
@@ -79,7 +81,7 @@ impl Forward {
                 counters: Arc::default(),
                 feed: Mutex::default(),
                 service_states: ServiceStates::default(),
-            })
+            }))
         };
         let describe = || format!("cannot bind {}_listen {}", config.protocol, config.listen);
         let forward;
@@ -87,7 +89,7 @@ impl Forward {
             Protocol::Tcp => {
                 let socket = create_socket(config.listen).with_context(describe)?;
                 let listener = bind_tcp_listener(socket, config.listen).with_context(describe)?;
-                forward = create(listener.local_addr()?);
+                forward = create(listener.local_addr()?)?;
                 let marker_name =
                     format!("feed-{}-{}", config.service, config.listen).replace(':', "-");
                 forward.open_feed_marker(state_directory.join(marker_name));
@@ -96,12 +98,12 @@ impl Forward {
             Protocol::Udp => {
                 let socket =
                     Arc::new(udp::DatagramSocket::bind(config.listen).with_context(describe)?);
-                forward = create(socket.local_addr()?);
+                forward = create(socket.local_addr()?)?;
                 tokio::spawn(Arc::clone(&forward).serve_udp(socket));
             }
         }
-        tokio::spawn(Arc::clone(&forward).follow_announcements());
-        tokio::spawn(Arc::clone(&forward).follow_service_states());
+        (forward.dialer).spawn_task(Arc::clone(&forward).follow_announcements());
+        (forward.dialer).spawn_task(Arc::clone(&forward).follow_service_states());
         Ok(forward)
     }
 

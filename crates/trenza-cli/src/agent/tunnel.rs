@@ -15,14 +15,14 @@ use trenza_wire::control::ServiceState;
 use trenza_wire::status::TunnelStatus;
 
 use self::sessions::Sessions;
-use super::dialer::Dialer;
+use super::dialer::{Dialer, Dialers};
 use super::forward::FeedSample;
 use crate::config::{AgentConfig, AgentTunnel, ClassName};
 use crate::routing::describe_tunnel;
 
 pub struct Tunnel {
     pub host: Arc<Host>,
-    endpoint: Endpoint,
+    dialers: Arc<Dialers>,
     data_path: Arc<VehicleTunnel>,
     sessions: Arc<Sessions>,
 }
@@ -34,13 +34,14 @@ impl Tunnel {
         tunnel: &AgentTunnel,
         (host, mut queues): (Arc<Host>, Vec<DeviceQueue>),
         endpoint: &Endpoint,
+        dialers: &Arc<Dialers>,
     ) -> Result<Self> {
         let queue = queues.pop().context("the tunnel's device has no queue")?;
         let data_path = Arc::new(VehicleTunnel::start(tunnel.options.clone(), queue));
         tokio::spawn(rtt::follow_links(endpoint.clone(), Arc::clone(&data_path)));
         let running = Self {
             host,
-            endpoint: endpoint.clone(),
+            dialers: Arc::clone(dialers),
             sessions: Sessions::new(&data_path),
             data_path,
         };
@@ -71,7 +72,7 @@ impl Tunnel {
         };
         let classes = ClassName::list_all().into_iter().filter(is_used);
         let classes = Vec::from_iter(classes.filter(|name| config.carries_class(*name)));
-        let dial = |name: ClassName| Dialer::spawn(&self.endpoint, "tunnel", name.into(), None);
+        let dial = |name: ClassName| self.dialers.create("tunnel", name.into(), None);
         self.sessions.add_classes(&classes, dial);
     }
 

@@ -149,6 +149,7 @@ async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) ->
         mut send,
         mut receive,
     } = run_while_connected(client, Stream::open(&lease.connection, &request)).await??;
+    send.set_class(trenza::Class::Bulk);
     let header_length = send.written_offset();
     let (client_reader, client_writer) = client.split();
     let progress = Mutex::new(ProgressWriter {

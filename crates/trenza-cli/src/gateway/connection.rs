@@ -2,6 +2,7 @@
 
 mod control;
 
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use tokio::sync::oneshot;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::{debug, warn};
-use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection};
+use trenza::{CLOSE_CODE_UNAUTHORIZED, Class, Connection};
 use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::service::{NoticeSubscription, Origin, PlainStreams};
 use trenza_wire::connector::{Certificate, RelayHeader, VehicleStreamId};
@@ -38,10 +39,12 @@ struct Session {
     udp_routes: UdpFlowRoutes,
     /// Set on the connection of a `realtime` forward.
     notices: OnceLock<Box<NoticeSubscription>>,
-    /// The service for which the agent was told that it has no connector.
-    plain_service: Mutex<Option<Name>>,
-    /// Announces the connector that the latest refused session request has lacked.
-    announcement_task: Mutex<Option<AbortOnDropHandle<()>>>,
+    /// The services for which the agent was told that they have no connector.
+    plain_services: Mutex<HashSet<Name>>,
+    /// By service. Each announces the connector that a refused session request has lacked.
+    announcement_tasks: Mutex<HashMap<Name, AbortOnDropHandle<()>>>,
+    /// The highest class that a stream has had.
+    highest_class: Mutex<Class>,
     /// They serve control streams, and are not among `streams` because they must not delay a `Retire`.
     control_tasks: Mutex<Vec<AbortOnDropHandle<()>>>,
     /// Sends revocation lists, and must not delay a `Retire` either.
@@ -77,8 +80,9 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         plain_streams: PlainStreams::new(&connection, &node.services),
         udp_routes: UdpFlowRoutes::default(),
         notices: OnceLock::new(),
-        plain_service: Mutex::default(),
-        announcement_task: Mutex::default(),
+        plain_services: Mutex::default(),
+        announcement_tasks: Mutex::default(),
+        highest_class: Mutex::new(Class::Bulk),
         control_tasks: Mutex::default(),
         revocation_task: Mutex::default(),
         limits: node.fleet.register_connection(name.as_str()),
@@ -204,13 +208,19 @@ impl Session {
         tasks.push(AbortOnDropHandle::new(task));
     }
 
-    /// Announces each reload that gives `plain_service` a connector.
+    /// Announces each reload that gives one of `plain_services` a connector.
     async fn announce_new_connector(&self) -> Infallible {
         let mut reloads = self.node.reloads.subscribe();
         while reloads.changed().await.is_ok() {
-            let has_connector = |name: &mut Name| self.node.connector_services.has_service(name);
-            let service = self.plain_service.lock().unwrap().take_if(has_connector);
-            if service.is_some() {
+            let has_connector = |name: &Name| self.node.connector_services.has_service(name);
+            if (self
+                .plain_services
+                .lock()
+                .unwrap()
+                .extract_if(has_connector))
+            .count()
+                > 0
+            {
                 send_announcement(&self.connection).await;
             }
         }
@@ -221,21 +231,23 @@ impl Session {
     /// has caused the refusal, so the delay applies to it.
     fn announce_returning_connector(&self, service: Name) {
         let (node, connection) = (Arc::clone(&self.node), self.connection.clone());
-        let vehicle = Arc::clone(&self.limits.vehicle);
+        let (vehicle, name) = (Arc::clone(&self.limits.vehicle), service.clone());
         let task = tokio::spawn(async move {
             let services = &node.connector_services;
             if services.wait_for_connector(&service, &vehicle.name).await {
                 send_announcement(&connection).await;
             }
         });
-        *self.announcement_task.lock().unwrap() = Some(AbortOnDropHandle::new(task));
+        (self.announcement_tasks.lock().unwrap()).insert(name, AbortOnDropHandle::new(task));
     }
 
     /// Gives the gateway's direction, flow control updates included, the class of the forward.
     fn apply_class(&self, stream: &mut Stream, class: ClassName) {
         // A standby connection carries the streams of all forwards.
         if !self.connection.is_standby() {
-            self.connection.set_default_class(class.into());
+            let mut highest = self.highest_class.lock().unwrap();
+            *highest = Class::from(class).min(*highest);
+            self.connection.set_default_class(*highest);
         }
         stream.send.set_class(class.into());
     }
@@ -299,8 +311,11 @@ impl Session {
             }
             // This answer is routine: it tells the agent to use plain streams.
             _ => {
-                *self.plain_service.lock().unwrap() = Some(name.clone());
-                // A concurrent reload may have found `plain_service` unset. Code 0 is retried.
+                let mut services = self.plain_services.lock().unwrap();
+                if services.len() < control::MAX_STREAM_COUNT {
+                    services.insert(name.clone());
+                }
+                // A concurrent reload may have missed it. Code 0 is retried.
                 match self.node.connector_services.has_service(name) {
                     true => stream.abort(0),
                     false => stream.refuse(Refusal::NoConnector),

@@ -1,69 +1,117 @@
-//! The use of a dialer's connection by one stream.
+//! The use of a shared connection.
+//!
+//! Invariant: a connection is retired once its last lease is dropped, and the endpoint moves it only
+//! while no lease is pinned.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 
+use anyhow::Result;
 use tokio::sync::watch;
-use tokio_util::task::TaskTracker;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::task_tracker::TaskTrackerToken;
-use trenza::Connection;
+use trenza::{Connection, ConnectionError};
 use trenza_wire::protocol::{Request, Stream};
 
-/// A connection is retired once its last lease is dropped.
 #[derive(Clone)]
 pub struct Lease {
     pub connection: Connection,
-    pin_count: watch::Sender<usize>,
-    pin: Option<Arc<Pin>>,
-    _token: TaskTrackerToken,
+    shared: Arc<Shared>,
+    _pin: Option<Arc<Pin>>,
+}
+
+pub(super) struct WeakLease(Weak<Shared>);
+
+struct Shared {
+    connection: Connection,
+    pin_count: Mutex<usize>,
+    announcements: watch::Sender<()>,
+    _retirement: DropGuard,
 }
 
 /// While one exists, only a drain or a failure moves the connection to another gateway.
-struct Pin(Lease);
+struct Pin {
+    shared: Arc<Shared>,
+    _token: TaskTrackerToken,
+}
 
 impl Drop for Pin {
     fn drop(&mut self) {
-        self.0.add_pins(-1);
+        self.shared.add_pins(-1);
+    }
+}
+
+impl Shared {
+    fn add_pins(&self, change: isize) {
+        let mut count = self.pin_count.lock().unwrap();
+        *count = count.saturating_add_signed(change);
+        self.connection.set_movable(*count == 0);
     }
 }
 
 impl Lease {
     /// The first lease on `connection`.
     pub(super) fn new(connection: Connection) -> Self {
-        let leases = TaskTracker::new();
-        let lease = Self {
+        let (retirement, announcements) = (CancellationToken::new(), watch::Sender::new(()));
+        let lease = Self::from(Arc::new(Shared {
             connection: connection.clone(),
-            pin_count: watch::Sender::new(0),
-            pin: None,
-            _token: leases.token(),
-        };
+            pin_count: Mutex::new(0),
+            announcements: announcements.clone(),
+            _retirement: retirement.clone().drop_guard(),
+        }));
         connection.set_movable(true);
         tokio::spawn(async move {
-            leases.close();
-            leases.wait().await;
+            let wait = || retirement.run_until_cancelled(wait_for_announcement(&connection));
+            while let Some(Ok(())) = wait().await {
+                announcements.send_replace(());
+            }
             let _stream = Stream::open(&connection, &Request::Retire).await;
             connection.closed().await;
         });
         lease
     }
 
-    pub(super) fn pin(mut self) -> Self {
-        self.add_pins(1);
-        self.pin = Some(Arc::new(Pin(self.clone())));
-        self
+    /// The pin holds `token`, so that its dialer can tell its own pins from those of others.
+    pub(super) fn pin(self, token: TaskTrackerToken) -> Self {
+        self.shared.add_pins(1);
+        let shared = Arc::clone(&self.shared);
+        let _pin = Some(Arc::new(Pin {
+            shared,
+            _token: token,
+        }));
+        Self { _pin, ..self }
     }
 
-    pub(super) async fn wait_until_unpinned(&self) {
-        let _ = self
-            .pin_count
-            .subscribe()
-            .wait_for(|count| *count == 0)
-            .await;
+    pub(super) fn downgrade(&self) -> WeakLease {
+        WeakLease(Arc::downgrade(&self.shared))
     }
 
-    fn add_pins(&self, change: isize) {
-        self.pin_count.send_modify(|count| {
-            *count = count.saturating_add_signed(change);
-            self.connection.set_movable(*count == 0);
-        });
+    /// Changes when the gateway says that one of the connection's services has a new or returned connector.
+    pub(super) fn watch_announcements(&self) -> watch::Receiver<()> {
+        self.shared.announcements.subscribe()
     }
+}
+
+impl From<Arc<Shared>> for Lease {
+    fn from(shared: Arc<Shared>) -> Self {
+        Self {
+            connection: shared.connection.clone(),
+            shared,
+            _pin: None,
+        }
+    }
+}
+
+impl WeakLease {
+    pub fn upgrade(&self) -> Option<Lease> {
+        self.0.upgrade().map(Lease::from)
+    }
+}
+
+/// An announcement is an empty unidirectional stream.
+async fn wait_for_announcement(connection: &Connection) -> Result<(), ConnectionError> {
+    while !matches!(
+        connection.accept_uni().await?.read_with(|_| ()).await,
+        Ok(None)
+    ) {}
+    Ok(())
 }

@@ -17,7 +17,6 @@ use tokio::net::TcpStream;
 use trenza::Connection;
 use trenza_forward::relay::stream::ByteSender;
 use trenza_forward::relay::udp::DeadlineExceeded;
-use trenza_forward::service::DelayNotice;
 use trenza_wire::control::ServiceState;
 use trenza_wire::protocol::Refusal;
 use trenza_wire::status::SessionState;
@@ -315,10 +314,9 @@ impl Forward {
         let connections: HashMap<_, _> = (plain.chain(&current))
             .map(|connection| (connection.id(), connection))
             .collect();
-        let delays = (connections.into_values().flat_map(DelayNotice::read_all))
-            .filter(|notice| notice.service == self.config.service.as_str())
-            .map(|notice| Duration::from_millis(notice.delay_ms.into()));
-        feed.service_delay.update_delay(now, delays.max())
+        let delay =
+            (self.dialer).take_delay(connections.into_values(), self.config.service.as_str());
+        feed.service_delay.update_delay(now, delay)
     }
 
     fn describe_missing_session(&self) -> String {

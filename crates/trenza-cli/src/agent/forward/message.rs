@@ -15,7 +15,7 @@ use tracing::warn;
 use trenza::resumable::ResumableId;
 use trenza_forward::relay::tcp::{MESSAGE_TIMEOUT, ProgramSocket, ReadAheadBudget};
 use trenza_wire::backoff::Backoff;
-use trenza_wire::protocol::{InstanceId, Refusal, Request, Stream};
+use trenza_wire::protocol::{InstanceId, Refusal, Request};
 
 use super::Forward;
 use super::feed::FeedFlow;
@@ -174,8 +174,7 @@ impl Forward {
         loop {
             let query = async {
                 let lease = self.dialer.acquire().await?;
-                let mut stream = Stream::open(&lease.connection, &request).await?;
-                stream.send.set_class(self.config.class.into());
+                let mut stream = self.dialer.open_stream(&lease.connection, &request).await?;
                 anyhow::Ok(stream.receive.read(&mut [0]).await?)
             };
             match query.await.err().as_ref().and_then(Refusal::find) {

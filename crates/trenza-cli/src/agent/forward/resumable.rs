@@ -20,7 +20,7 @@ use super::Forward;
 use super::feed::FeedFlow;
 use super::message::{Exposure, Failure};
 use super::tcp::{relay_socket, repeat_search};
-use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer, wait_for_announcement};
+use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer};
 use crate::agent::failover::InstanceWatch;
 use crate::config::ForwardConfig;
 
@@ -55,18 +55,19 @@ impl Forward {
         tokio::join!(self.client.deliver_resets(), self.plain_streams.wait());
     }
 
-    /// A gateway opens a unidirectional stream once the service has a new or returned connector.
+    /// Ends the tasks of a forward that has [stopped](Self::stop), while the agent continues.
+    #[allow(dead_code)]
+    pub fn close(&self) {
+        self.dialer.close();
+    }
+
+    /// Ends the delay of a session request, or a refusal, once the gateway has a connector.
     pub(super) async fn follow_announcements(self: Arc<Self>) {
-        let mut connections = self.dialer.watch_connection();
-        loop {
-            let connection = connections.borrow_and_update().clone();
-            tokio::select! {
-                Some(()) = async { wait_for_announcement(&connection?).await.ok() } => {
-                    self.dialer.report_announcement();
-                    self.client.repeat_session_request();
-                }
-                Ok(()) = connections.changed() => {}
-                else => return,
+        let mut announcements = self.dialer.watch_announcements();
+        while announcements.changed().await.is_ok() {
+            // The announcement may be for another forward of the connection.
+            if !self.client.has_session() {
+                self.client.repeat_session_request();
             }
         }
     }

@@ -3,25 +3,22 @@
 //! Invariant: a gateway's states count only while its control stream is open and its connection works.
 
 use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tracing::debug;
 use trenza::Connection;
 use trenza_wire::control::ServiceState;
 
 use super::Forward;
-use crate::agent::subscription::{GatewayStates, Subscription, Target};
+use crate::agent::subscription::{Event, GatewayStates, Subscription, Target};
 
 /// How often a diverted forward looks for traffic.
 const TRAFFIC_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// Each attempt to move costs a handshake, and all gateways may share the service. The time until the
-/// next one therefore doubles within these limits.
-const MIN_MOVE_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_MOVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// By connection ID. A replaced connection stays while it has flows.
 #[derive(Default)]
@@ -44,17 +41,19 @@ impl Forward {
     pub(super) async fn follow_service_states(self: Arc<Self>) {
         let mut connections = self.dialer.watch_connection();
         connections.mark_changed();
-        let mut latest_id = None;
         while connections.changed().await.is_ok() {
             let Some(connection) = connections.borrow_and_update().clone() else {
                 continue;
             };
-            // The dialer may publish a draining connection a second time.
-            if latest_id.replace(connection.id()) == Some(connection.id()) {
-                continue;
-            }
+            // The dialer may return to a connection.
+            match self.service_states.0.lock().unwrap().entry(connection.id()) {
+                Entry::Occupied(_) => continue,
+                Entry::Vacant(entry) => {
+                    entry.insert((connection.clone(), GatewayStates::default()))
+                }
+            };
             let forward = Arc::clone(&self);
-            tokio::spawn(async move {
+            self.dialer.spawn_task(async move {
                 let Err(error) = forward.follow_gateway(&connection).await;
                 forward.dialer.report_serving(connection.id(), false);
                 debug!(error = format!("{error:#}"), "control stream ended");
@@ -66,28 +65,25 @@ impl Forward {
     async fn follow_gateway(&self, connection: &Connection) -> Result<Infallible> {
         let mut subscription = Subscription::open(connection, &Target::from(&self.config)).await?;
         let mut states = GatewayStates::default();
-        let (mut move_time, mut move_interval) = (Instant::now(), Duration::ZERO);
         loop {
             let (previous, previous_traffic) = (states, self.counters.take_snapshot());
             tokio::select! {
-                result = subscription.wait_for_change() => states = result?,
+                result = subscription.receive_event() => if let Event::States(latest) = result? {
+                    states = latest;
+                },
                 () = sleep(TRAFFIC_CHECK_INTERVAL), if previous.diverts_connections() => {}
             }
             (self.dialer).report_serving(connection.id(), !states.is_stopping);
             let entry = (connection.clone(), states);
             (self.service_states.0.lock().unwrap()).insert(connection.id(), entry);
-            // An idle forward adds no handshake to an overload, and tries only once to leave a failed service.
+            // An idle forward adds no handshake to an overload, but leaves a failed service.
             let traffic = self.counters.take_snapshot();
             let has_traffic = traffic.active_count > 0
                 || previous.diverts_connections()
                     && traffic.opened_count != previous_traffic.opened_count;
             let has_failed = states.service == Some(ServiceState::Unhealthy)
                 && previous.service != states.service;
-            if !states.diverts_connections() {
-                move_interval = Duration::ZERO;
-            } else if (has_traffic || has_failed) && move_time.elapsed() >= move_interval {
-                move_time = Instant::now();
-                move_interval = (2 * move_interval).clamp(MIN_MOVE_INTERVAL, MAX_MOVE_INTERVAL);
+            if states.diverts_connections() && (has_traffic || has_failed) {
                 self.dialer.report_diversion(connection.id());
             }
         }

@@ -13,7 +13,7 @@ use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
 use trenza_forward::relay::tcp::{ClientTable, MESSAGE_TIMEOUT, ProgramSocket, relay};
 use trenza_linux::listener::accept_with_retry;
-use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request, Stream};
+use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request};
 
 use super::Forward;
 use super::drain::close_listener;
@@ -94,7 +94,7 @@ impl Forward {
         let lease = Box::pin(self.wait_for_route(socket, acquire_lease)).await?;
         Box::pin(socket.wait_for_turn(position)).await?;
         socket.keep_input(PLAIN_STREAM_WINDOW);
-        let open = Box::pin(Stream::open(&lease.connection, &request));
+        let open = Box::pin(self.dialer.open_stream(&lease.connection, &request));
         let mut stream = open.await.map_err(Failure::unsent)?;
         feed_flow.record_stream(Some(&lease.connection));
         let _token = self.plain_streams.token();

@@ -5,6 +5,8 @@ mod flow_table;
 
 use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
@@ -34,6 +36,9 @@ const MAX_REOPEN_DELAY: Duration = Duration::from_secs(3);
 /// How long an idle flow waits for its end, after its last datagram has expired.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Two forwards to one service may share a connection, on which each flow needs its own ID.
+static NEXT_FLOW_ID: AtomicU64 = AtomicU64::new(0);
+
 /// What a flow keeps from one stream or connection to the next.
 struct FlowState {
     backlog: Backlog,
@@ -45,7 +50,6 @@ impl Forward {
     pub(super) async fn serve_udp(self: Arc<Self>, socket: Arc<DatagramSocket>) {
         let budget = QueueBudget::default();
         let mut flows = FlowTable::default();
-        let mut next_flow_id = 0;
         let deadline = Duration::from_millis(self.config.deadline_ms.into());
         let mut ticks = interval(TICK_INTERVAL);
         // A pause of this process is not idleness either.
@@ -53,6 +57,7 @@ impl Forward {
         loop {
             let result = tokio::select! {
                 biased;
+                () = self.shutdown.cancelled() => return,
                 _ = ticks.tick(), if !flows.is_empty() => {
                     flows.advance_time(self.is_service_reachable());
                     continue;
@@ -65,8 +70,9 @@ impl Forward {
             self.record_datagram();
             let start_flow = |flow| {
                 let socket = Arc::clone(&socket);
-                tokio::spawn(Arc::clone(&self).serve_flow(next_flow_id, socket, source, flow));
-                next_flow_id += 1;
+                let flow_id = NEXT_FLOW_ID.fetch_add(1, Relaxed);
+                (self.dialer)
+                    .spawn_task(Arc::clone(&self).serve_flow(flow_id, socket, source, flow));
             };
             match flows.find_queue(source, start_flow) {
                 Some(queue) => budget.enqueue(self.config.class, queue, payload, &self.counters),
@@ -350,5 +356,7 @@ async fn open_stream(
         resume: Some(resume),
         ..flow.request.clone()
     };
-    Stream::open(connection, &Request::Udp(request)).await
+    let mut stream = Stream::open(connection, &Request::Udp(request)).await?;
+    stream.send.set_class(flow.request.class.into());
+    Ok(stream)
 }

@@ -169,7 +169,7 @@ async fn handle_refusal(client: &Client, dialer: &Dialer) {
     let answer = client.wait_for_session(connection.as_ref()).now_or_never();
     if matches!(answer, Some(Err(SessionError::Refused(code))) if code == Refusal::NoConnector as u64)
     {
-        dialer.report_refusal(connection.as_ref().map(Connection::id));
+        dialer.report_unreachable(connection.as_ref().map(Connection::id));
     }
     let wait_for_next_answer = async {
         drop(connections.changed().await);

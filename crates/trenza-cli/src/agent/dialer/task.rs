@@ -1,0 +1,275 @@
+//! Keeps the connections among which a forward [selects](super::selection), and publishes its choice.
+//!
+//! Invariant: while no gateway serves the forward, it stays connected to up to [`MAX_CANDIDATE_COUNT`]
+//! of them, each of which says when it does. A recovery therefore waits for no handshake and no backoff.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, OptionFuture, select_all};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+use trenza::GatewayId;
+
+use super::pool::Pool;
+use super::recovery::{MAX_PROBE_DELAY, MIN_PROBE_DELAY, wait_for_service};
+use super::selection::{Candidates, Fault};
+use super::{Dialer, Lease};
+
+const MAX_CANDIDATE_COUNT: usize = 4;
+/// The delay of a search that has found nothing, or needs room, doubles within these limits.
+const MIN_SEARCH_DELAY: Duration = Duration::from_millis(250);
+const MAX_SEARCH_DELAY: Duration = Duration::from_secs(10);
+/// The other connections are kept for this long after the latest fault, in case it recurs.
+const RELEASE_DELAY: Duration = Duration::from_secs(10);
+
+struct Candidate {
+    lease: Lease,
+    is_primary: bool,
+    fault: Option<Fault>,
+    announcements: watch::Receiver<()>,
+    /// It doubles with each recovery, since a gateway may be wrong about that.
+    probe_delay: Duration,
+    /// Completes when `fault` has ended.
+    recovery: Option<BoxFuture<'static, ()>>,
+}
+
+enum Change {
+    Closed,
+    Recovered,
+    Announced,
+}
+
+impl Candidate {
+    fn new(lease: Lease, is_primary: bool) -> Self {
+        Self {
+            announcements: lease.watch_announcements(),
+            lease,
+            is_primary,
+            fault: None,
+            probe_delay: MIN_PROBE_DELAY,
+            recovery: None,
+        }
+    }
+
+    fn set_fault(&mut self, fault: Fault, delay: Duration, dialer: &Dialer) {
+        self.fault = self.fault.max(Some(fault));
+        // A probe of a direct service is a connection to it, which only a return is worth.
+        if self.recovery.is_none() && (self.is_primary || !matches!(fault, Fault::Refused(_))) {
+            let (connection, target) = (self.lease.connection.clone(), dialer.target.clone());
+            let mut announcements = self.lease.watch_announcements();
+            self.recovery = Some(Box::pin(async move {
+                wait_for_service(&connection, &mut announcements, target.as_ref(), delay).await;
+            }));
+        }
+    }
+
+    async fn wait_for_change(&mut self) -> Change {
+        tokio::select! {
+            // The pool says when its primary is replaced.
+            () = self.lease.connection.draining(), if !self.is_primary => Change::Closed,
+            Some(()) = OptionFuture::from(self.recovery.as_mut()) => Change::Recovered,
+            Ok(()) = self.announcements.changed() => Change::Announced,
+        }
+    }
+}
+
+pub(super) struct DialerTask<'a> {
+    dialer: &'a Dialer,
+    pool: Arc<Pool>,
+    candidates: Vec<Candidate>,
+    /// The gateways that have been replaced as candidates in the present round of the search.
+    tried_gateways: Vec<GatewayId>,
+    search: Option<BoxFuture<'static, Option<Lease>>>,
+    search_time: Instant,
+    search_delay: Duration,
+    /// `None` once the unused connections have been released.
+    release_time: Option<Instant>,
+}
+
+impl<'a> DialerTask<'a> {
+    pub fn new(dialer: &'a Dialer, pool: Arc<Pool>) -> Self {
+        Self {
+            dialer,
+            pool,
+            candidates: Vec::new(),
+            tried_gateways: Vec::new(),
+            search: None,
+            search_time: Instant::now(),
+            search_delay: MIN_SEARCH_DELAY,
+            release_time: None,
+        }
+    }
+
+    /// `faults` has the ID of a connection with each.
+    pub async fn run(mut self, faults: &mut mpsc::Receiver<(u64, Fault)>) -> Infallible {
+        let mut primary = self.pool.primary.subscribe();
+        primary.mark_changed();
+        loop {
+            let was_pinned = !self.dialer.pins.is_empty();
+            let (retry, needs_search, is_on_primary) = self.publish_selection(was_pinned);
+            let is_searching = self.search.is_some();
+            let changes = (self.candidates.iter_mut()).map(|each| each.wait_for_change().boxed());
+            let changes = Vec::from_iter(changes);
+            let wait_for_change = async {
+                match changes.is_empty() {
+                    true => pending().await,
+                    false => {
+                        select_all(changes)
+                            .map(|(change, index, _)| (change, index))
+                            .await
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                Ok(()) = primary.changed() => self.set_primary(primary.borrow_and_update().clone()),
+                Some((id, fault)) = faults.recv() => self.record_fault(id, fault),
+                (change, index) = wait_for_change => self.handle_change(index, change),
+                Some(result) = OptionFuture::from(self.search.as_mut()) => self.end_search(result),
+                () = sleep_until(self.search_time), if needs_search && !is_searching => self.start_search(),
+                Some(()) = OptionFuture::from(retry.map(|(time, _)| sleep_until(time))), if !is_searching => {
+                    let candidate = &mut self.candidates[retry.map_or(0, |(_, index)| index)];
+                    (candidate.fault, candidate.recovery) = (None, None);
+                }
+                Some(()) = OptionFuture::from(self.release_time.map(sleep_until)), if !needs_search => {
+                    self.release_candidates();
+                }
+                () = self.dialer.pins.wait(), if was_pinned && !is_on_primary => {}
+            }
+        }
+    }
+
+    /// Returns the pending retry, whether a search is needed, and whether the primary is selected.
+    fn publish_selection(&self, is_pinned: bool) -> (Option<(Instant, usize)>, bool, bool) {
+        let current_id = self.dialer.get_connection_id();
+        let faults = Vec::from_iter(self.candidates.iter().map(|each| each.fault));
+        let candidates = Candidates {
+            faults: &faults,
+            primary: self.candidates.iter().position(|each| each.is_primary),
+            current: current_id.and_then(|id| self.find_index(id)),
+            is_pinned,
+        };
+        let index = candidates.select_index();
+        (self.dialer).publish_lease(index.map(|index| &self.candidates[index].lease));
+        (
+            candidates.find_retry(),
+            candidates.needs_search(),
+            index == candidates.primary,
+        )
+    }
+
+    fn find_index(&self, id: u64) -> Option<usize> {
+        (self.candidates.iter()).position(|each| each.lease.connection.id() == id)
+    }
+
+    fn set_primary(&mut self, lease: Option<Lease>) {
+        self.candidates.retain(|each| !each.is_primary);
+        let Some(lease) = lease else {
+            return;
+        };
+        let gateway = lease.connection.gateway();
+        let has_gateway = |each: &mut Candidate| each.lease.connection.gateway() == gateway;
+        let predecessor = self.candidates.extract_if(.., has_gateway).last();
+        let mut candidate = Candidate::new(lease, true);
+        // A forward that another gateway serves returns only on the new primary's word.
+        let is_served = self.candidates.iter().any(|each| each.fault.is_none());
+        if predecessor.map_or(is_served, |each| each.fault.is_some()) {
+            candidate.set_fault(Fault::Diverted, Duration::ZERO, self.dialer);
+        }
+        self.candidates.insert(0, candidate);
+    }
+
+    fn record_fault(&mut self, id: u64, fault: Fault) {
+        if let Some(index) = self.find_index(id) {
+            let candidate = &mut self.candidates[index];
+            candidate.set_fault(fault, candidate.probe_delay, self.dialer);
+            self.release_time = Some(Instant::now() + RELEASE_DELAY);
+        }
+    }
+
+    fn handle_change(&mut self, index: usize, change: Change) {
+        let candidate = &mut self.candidates[index];
+        let is_current = self.dialer.get_connection_id() == Some(candidate.lease.connection.id());
+        match change {
+            Change::Closed => {
+                self.candidates.remove(index);
+                self.search_time = Instant::now();
+                return;
+            }
+            Change::Recovered => {
+                (candidate.fault, candidate.recovery) = (None, None);
+                candidate.probe_delay = MAX_PROBE_DELAY.min(2 * candidate.probe_delay);
+                self.release_time = Some(Instant::now() + RELEASE_DELAY);
+            }
+            Change::Announced => {}
+        }
+        if is_current {
+            self.dialer.announcements.send_replace(());
+        }
+    }
+
+    fn start_search(&mut self) {
+        let gateways = self
+            .candidates
+            .iter()
+            .filter_map(|each| each.lease.connection.gateway());
+        let avoided = Vec::from_iter(gateways.chain(self.tried_gateways.iter().copied()));
+        let pool = Arc::clone(&self.pool);
+        self.search = Some(Box::pin(async move { pool.find_detour(&avoided).await }));
+    }
+
+    fn end_search(&mut self, lease: Option<Lease>) {
+        self.search = None;
+        let current = self
+            .dialer
+            .get_connection_id()
+            .and_then(|id| self.find_index(id));
+        let is_diverted =
+            current.is_some_and(|index| self.candidates[index].fault == Some(Fault::Diverted));
+        let is_full = self.candidates.len() == MAX_CANDIDATE_COUNT;
+        // All gateways may share an overloaded service, to which handshakes would only add.
+        if lease.is_none() || is_full || is_diverted {
+            self.search_time = Instant::now() + self.search_delay;
+            self.search_delay = MAX_SEARCH_DELAY.min(2 * self.search_delay);
+        }
+        let Some(lease) = lease else {
+            return self.tried_gateways.clear();
+        };
+        let gateway = lease.connection.gateway();
+        if (self.candidates.iter()).any(|each| each.lease.connection.gateway() == gateway) {
+            return;
+        }
+        let is_spare =
+            |index: &usize| !self.candidates[*index].is_primary && Some(*index) != current;
+        if is_full && let Some(index) = (0..MAX_CANDIDATE_COUNT).find(is_spare) {
+            (self.tried_gateways).extend(self.candidates.remove(index).lease.connection.gateway());
+        }
+        let mut candidate = Candidate::new(lease, false);
+        if is_diverted {
+            candidate.set_fault(Fault::Diverted, Duration::ZERO, self.dialer);
+        }
+        self.candidates.push(candidate);
+        self.release_time = Some(Instant::now() + RELEASE_DELAY);
+    }
+
+    /// Keeps only the primary and the connection in use.
+    fn release_candidates(&mut self) {
+        let current_id = self.dialer.get_connection_id();
+        (self.candidates)
+            .retain(|each| each.is_primary || Some(each.lease.connection.id()) == current_id);
+        self.tried_gateways.clear();
+        (self.search_time, self.search_delay) = (Instant::now(), MIN_SEARCH_DELAY);
+        self.release_time = match &mut self.candidates[..] {
+            [only] => {
+                only.probe_delay = MIN_PROBE_DELAY;
+                None
+            }
+            // A pinned forward stays on its connection, which a later release then finds unused.
+            _ => Some(Instant::now() + RELEASE_DELAY),
+        };
+    }
+}
