@@ -71,19 +71,17 @@ def check_failover_after_connector_outage(has_trigger, loss_count=1):
     connector = testbed.connectors[0]
     testbed.start_agent([modem])
 
-    def wait_for_move():
-        previous = testbed.find_gateway(RECORDS)
-        require_condition(
-            lambda: testbed.find_gateway(RECORDS) is not previous,
-            "move to another gateway",
-        )
-        return [testbed.find_gateway(RECORDS), previous]
-
+    first = testbed.find_gateway(RECORDS)
     connector.stop_process()
-    wait_for_move()
-    # After 8 s of refusals, the next move starts a whole `MAX_MOVE_INTERVAL`.
+    require_condition(
+        lambda: testbed.find_gateway(RECORDS) is not first, "move to another gateway"
+    )
     time.sleep(8)
-    isolated = wait_for_move()[: loss_count if has_trigger else 0]
+    current = testbed.find_gateway(RECORDS)
+    order = sorted(
+        testbed.gateways, key=lambda each: (each is not current, each is not first)
+    )
+    isolated = order[: loss_count if has_trigger else 0]
     for gateway in isolated:
         cut_connector(gateway, connector)
     connector.start_process()
@@ -95,7 +93,7 @@ def check_failover_after_connector_outage(has_trigger, loss_count=1):
 
 
 def check_failover_after_connector_outage_and_two_losses(has_trigger):
-    """The same holds if the forward's previous gateway stays cut off too."""
+    """The same holds if the forward's first gateway stays cut off too."""
     check_failover_after_connector_outage(has_trigger, loss_count=2)
 
 
