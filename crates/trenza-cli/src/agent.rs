@@ -14,15 +14,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::future::{join, join_all};
+use futures_util::future::{BoxFuture, join, join_all};
 use tokio::net::UnixStream;
 use tracing::info;
 use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkStats};
 use trenza_upload::Spool;
 use trenza_wire::protocol::AGENT_STOP_REASON;
 use trenza_wire::status::{
-    AgentLinkStatus, AgentStatus, ConnectedGateway, CredentialStatus, LinkState, LinkStatus,
-    Status, TunnelStatus,
+    AgentLinkStatus, AgentStatus, ConnectedGateway, CredentialStatus, EventList, LinkState,
+    LinkStatus, Status, TunnelStatus,
 };
 use trenza_wire::upload::Manifest;
 
@@ -217,6 +217,10 @@ fn build_link_config(link: &LinkConfig) -> trenza::LinkConfig {
 }
 
 impl StatusSource for Agent {
+    fn list_events(&self, _: Option<String>) -> BoxFuture<'_, Result<EventList>> {
+        Box::pin(async { Ok(self.reporter.recorder.list_events().await) })
+    }
+
     fn get_status(&self) -> Status {
         let link_stats = self.endpoint.link_stats();
         Status::Agent(AgentStatus {
@@ -229,6 +233,7 @@ impl StatusSource for Agent {
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
             uploads: self.uploads.get_status(),
             spool: self.spool.as_ref().map(Spool::get_status),
+            event_store_error: self.reporter.recorder.get_store_error(),
             realtime: self.get_realtime_status(),
             credentials: CredentialStatus {
                 renewal: Some(self.renewer.get_status()),

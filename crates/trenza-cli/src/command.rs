@@ -41,6 +41,11 @@ enum Command {
     Store(store_command::StoreCommand),
     /// Show the state of the running agent, gateway or connector.
     Status(status::command::StatusArguments),
+    /// List a vehicle's stalls with their causes, and the changes of its links, routes and services.
+    Events(status::events::EventsArguments),
+    /// Change the fleet view of the running gateways.
+    #[command(subcommand)]
+    Fleet(status::events::FleetCommand),
     /// Create, issue and revoke certificates.
     Cert(cert::CertArguments),
     /// Make this vehicle's key, and obtain its certificate with a token.
@@ -104,6 +109,8 @@ fn run_command<const HAS_BACKEND: bool>(command: Command) -> Result<()> {
         Command::SyncSpool(argument) => sync_spool(&argument.config),
         Command::Store(command) => run_on_main_thread(store_command::run(&command)),
         Command::Status(arguments) => run_on_main_thread(status::command::run(&arguments)),
+        Command::Events(arguments) => run_on_main_thread(status::events::print_events(&arguments)),
+        Command::Fleet(command) => run_on_main_thread(status::events::run_fleet_command(&command)),
         Command::Cert(arguments) => cert::run(&arguments),
         Command::Enrol(arguments) => run_on_main_thread(enrol::run(&arguments)),
         Command::Tunnel(command) => routing::run(&command),

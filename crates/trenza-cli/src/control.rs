@@ -9,14 +9,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use futures_util::future::BoxFuture;
 use tokio::net::{UnixListener, UnixStream};
 use tracing::{debug, warn};
 use trenza_linux::descriptors::Priority;
 use trenza_linux::listener::accept_with_retry;
 use trenza_wire::control_socket::{ControlRequest, get_socket_path};
 use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, read_message, write_message};
-use trenza_wire::status::Status;
+use trenza_wire::status::{EventList, Status};
 use trenza_wire::upload::Manifest;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,10 +26,18 @@ const SOCKET_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A process that can report its status.
 pub trait StatusSource: Send + Sync + 'static {
     fn get_status(&self) -> Status;
+
+    fn list_events(&self, _vehicle: Option<String>) -> BoxFuture<'_, Result<EventList>> {
+        Box::pin(async { bail!("only agents and gateways record events") })
+    }
 }
 
 /// What a daemon does for the control socket.
 pub trait ControlHandler: StatusSource {
+    fn forget_vehicle(&self, _vehicle: &str) -> impl Future<Output = Result<()>> + Send {
+        async { bail!("only a gateway has a fleet") }
+    }
+
     fn handle_upload(
         &self,
         manifest: Manifest,
@@ -171,6 +180,14 @@ async fn serve_client(handler: &impl ControlHandler, mut client: UnixStream) -> 
     let request = read_message(&mut client, MAX_MESSAGE_LENGTH);
     match tokio::time::timeout(REQUEST_TIMEOUT, request).await?? {
         ControlRequest::Status => write_message(&mut client, &handler.get_status()).await,
+        ControlRequest::Events { vehicle } => {
+            let result = handler.list_events(vehicle).await;
+            write_message(&mut client, &result.map_err(|error| error.to_string())).await
+        }
+        ControlRequest::Forget { vehicle } => {
+            let result = handler.forget_vehicle(&vehicle).await;
+            write_message(&mut client, &result.map_err(|error| error.to_string())).await
+        }
         ControlRequest::Upload(manifest) => handler.handle_upload(manifest, client).await,
     }
 }

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures_util::future::BoxFuture;
 use tokio::net::UnixStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
@@ -20,7 +21,7 @@ use tracing::info;
 use trenza::{CredentialSource, Credentials, Endpoint, PeerIdentity, PeerRoles, ServerConfig};
 use trenza_forward::service::Services;
 use trenza_upload::{UploadReceiver, start_store_query};
-use trenza_wire::status::{CredentialStatus, GatewayStatus, ServiceStatus, Status};
+use trenza_wire::status::{CredentialStatus, EventList, GatewayStatus, ServiceStatus, Status};
 use trenza_wire::upload::Manifest;
 
 use self::connectors::{ConnectorServices, DialSettings};
@@ -317,6 +318,16 @@ impl Gateway {
 }
 
 impl StatusSource for Gateway {
+    fn list_events(&self, vehicle: Option<String>) -> BoxFuture<'_, Result<EventList>> {
+        let nodes = self.node.cluster.list_nodes(self.listen);
+        Box::pin(async move {
+            self.node
+                .fleet
+                .list_events(vehicle.as_deref(), &nodes)
+                .await
+        })
+    }
+
     fn get_status(&self) -> Status {
         let nodes = self.node.cluster.list_nodes(self.listen);
         Status::Gateway(GatewayStatus {
@@ -330,6 +341,7 @@ impl StatusSource for Gateway {
             nodes,
             time_ms: fleet::read_clock_ms(),
             stall_count: self.node.fleet.get_stall_count(),
+            event_store_error: self.node.fleet.events.history.get_store_error(),
             services: self.node.get_service_status(),
             connectors: self.node.connector_services.get_connector_status(),
             realtime: self.endpoint.realtime_status().into(),
@@ -343,6 +355,11 @@ impl StatusSource for Gateway {
 }
 
 impl ControlHandler for Gateway {
+    async fn forget_vehicle(&self, vehicle: &str) -> Result<()> {
+        let nodes = self.node.cluster.list_nodes(self.listen);
+        self.node.fleet.forget_vehicle(vehicle, &nodes).await
+    }
+
     async fn handle_upload(&self, _: Manifest, _: UnixStream) -> Result<()> {
         bail!("uploads go through an agent, and this process is a gateway")
     }

@@ -2,6 +2,7 @@
 
 mod certificates;
 pub mod command;
+pub mod events;
 pub mod http;
 mod metrics;
 mod text;

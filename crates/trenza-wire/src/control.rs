@@ -9,7 +9,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::values::InstanceId;
+use crate::status::{Event, LogCursor};
+use crate::values::{ClassName, InstanceId};
 
 /// Longest message in bytes, without its length prefix.
 pub const MAX_MESSAGE_LENGTH: usize = 16 << 10;
@@ -22,6 +23,8 @@ pub enum Capability {
     ServiceStates,
     /// [`Message::QueryConnector`] and its answers.
     ConnectorReports,
+    /// [`Message::QueryEvents`], [`Message::Events`] and their answer.
+    Events,
     /// A capability of a later release.
     #[serde(other)]
     Unknown,
@@ -81,6 +84,20 @@ pub enum Message {
     },
     /// What the gateway has measured of that process.
     Connector(ConnectorReport),
+    /// An agent asks how far the gateway has its logs of events. From this message or [`Message::Events`]
+    /// on, the stream carries only events, and the gateway answers in `class`.
+    QueryEvents { class: ClassName, log_ids: Vec<i64> },
+    /// The next events of one log, which is then complete up to `end`.
+    Events {
+        class: ClassName,
+        end: LogCursor,
+        events: Vec<Event>,
+    },
+    /// The answer to each of those, with the gateway's Unix time.
+    EventCursors {
+        cursors: Vec<LogCursor>,
+        time_ms: i64,
+    },
     /// A message of a later release. [`Decoder`] never returns it.
     #[serde(other)]
     Unknown,

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
@@ -15,6 +16,8 @@ use crate::upload::Manifest;
 
 const MAX_STATUS_LENGTH: u32 = 256 << 20;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than a daemon waits for its disk.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The first message on a control connection.
 #[derive(Deserialize, Serialize)]
@@ -22,6 +25,10 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 pub enum ControlRequest {
     /// Answered with a [`Status`].
     Status,
+    /// Answered with an [`EventList`](crate::status::EventList), or an error's text.
+    Events { vehicle: Option<String> },
+    /// A gateway removes the vehicle from the fleet view. Answered with null, or an error's text.
+    Forget { vehicle: String },
     /// The agent relays the rest of the connection to and from a gateway.
     Upload(Manifest),
 }
@@ -43,6 +50,19 @@ pub async fn send_request(state_directory: &Path, request: &ControlRequest) -> R
     })?;
     write_message(&mut socket, request).await?;
     Ok(socket)
+}
+
+/// Returns the answer to a `request` that the daemon may refuse.
+pub async fn fetch_result<T: DeserializeOwned>(
+    state_directory: &Path,
+    request: &ControlRequest,
+) -> Result<T> {
+    let mut socket = send_request(state_directory, request).await?;
+    let answer = read_message::<Result<T, String>>(&mut socket, MAX_STATUS_LENGTH);
+    (tokio::time::timeout(RESULT_TIMEOUT, answer).await)
+        .with_context(|| format!("the process did not answer within {RESULT_TIMEOUT:?}"))?
+        .context("the process did not answer; it may be of an earlier release")?
+        .map_err(anyhow::Error::msg)
 }
 
 /// Returns the status of the daemon that uses `state_directory`.

@@ -3,6 +3,7 @@
 
 mod connector;
 mod credentials;
+mod event;
 mod fleet;
 mod report;
 mod tunnel;
@@ -15,6 +16,7 @@ use trenza::{EndpointStats, LinkHealth, LinkStats};
 
 pub use self::connector::*;
 pub use self::credentials::*;
+pub use self::event::*;
 pub use self::fleet::*;
 pub use self::report::*;
 pub use self::tunnel::*;
@@ -79,6 +81,9 @@ pub struct AgentStatus {
     pub upload_connection: Option<ConnectionStatus>,
     pub uploads: UploadStatus,
     pub spool: Option<SpoolStatus>,
+    /// Why events are kept only in memory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_store_error: Option<String>,
     pub realtime: RealtimeStatus,
     #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
@@ -133,6 +138,9 @@ pub struct GatewayStatus {
     pub vehicles: Arc<[VehicleStatus]>,
     /// Times that a vehicle of this node fell silent since the node started.
     pub stall_count: u64,
+    /// Why events are kept only in memory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub event_store_error: Option<String>,
     pub realtime: RealtimeStatus,
     pub services: Vec<ServiceStatus>,
     pub connectors: Vec<RemoteConnectorStatus>,

@@ -1,6 +1,7 @@
 //! Sends the vehicle's reports to the gateway that has its feed.
 
 mod drop_meter;
+mod events;
 mod feed_history;
 mod monitor;
 mod usage;
@@ -18,6 +19,7 @@ use trenza_linux::state_file::StateFile;
 use trenza_wire::protocol::{Request, Stream, write_message};
 use trenza_wire::status::{MonthlyUsage, RealtimeStatus, VehicleReport};
 
+use self::events::Recorder;
 use self::monitor::Monitor;
 use super::Agent;
 use crate::config::AgentConfig;
@@ -41,6 +43,7 @@ const IDLE_METERED_INTERVALS_S: (u16, u16) = (5, 3600);
 const MAX_IDLE_BITS_PER_S: u64 = 32_000;
 
 pub struct Reporter {
+    pub recorder: Recorder,
     monitor: Mutex<Monitor>,
     usage_file: StateFile,
     instance: u32,
@@ -54,6 +57,7 @@ impl Reporter {
         Self {
             monitor: Mutex::new(Monitor::new(months)),
             usage_file,
+            recorder: Recorder::open(&config.state_directory),
             instance: rand::random(),
             report_count: AtomicU64::default(),
             sample: watch::Sender::default(),
@@ -83,6 +87,7 @@ impl Agent {
         let agent = Arc::clone(self);
         tokio::spawn(async move {
             tokio::join!(
+                agent.close_inherited_stalls(),
                 agent.run_sampling_loop(),
                 agent.save_usage_periodically(),
                 agent.run_report_loop()
@@ -95,9 +100,17 @@ impl Agent {
         self.reporter
             .sample
             .send_modify(|sample| sample.stopping = true);
-        if let Some(connection) = self.find_report_connection() {
-            let _ = self.send_report(&connection, &self.build_report()).await;
-        }
+        let send_report = async {
+            if let Some(connection) = self.find_report_connection() {
+                let _ = self.send_report(&connection, &self.build_report()).await;
+            }
+        };
+        let has_feed = self.reporter.sample.borrow().feed.age_ms.is_some();
+        let record_stop = self
+            .reporter
+            .recorder
+            .record_stop(self.reporter.instance, has_feed);
+        tokio::join!(send_report, record_stop);
     }
 
     pub(super) async fn save_usage(&self) {
@@ -160,6 +173,7 @@ impl Agent {
                     tokio::select! {
                         () = self.send_reports(connection, &has_reported_feed) => {}
                         _ = self.send_heartbeats(connection, &has_reported_feed) => {}
+                        () = self.send_events(connection) => {}
                     }
                 }
                 std::future::pending().await

@@ -2,9 +2,11 @@
 
 mod clock_offset;
 mod cluster;
+mod events;
 mod link_activity;
 mod local_vehicle;
 mod refusals;
+mod replication;
 mod restart_stall;
 mod table;
 
@@ -15,6 +17,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, LazyLock, Mutex, Once};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
 use tracing::{info, warn};
 use trenza::{LinkStats, PeerIdentity};
@@ -26,6 +29,7 @@ use trenza_wire::status::{
 };
 
 pub use self::cluster::Cluster;
+use self::events::FleetHistory;
 use self::link_activity::SILENCE_TIMEOUT_MS;
 use self::local_vehicle::{LocalVehicle, SampleContext};
 use self::refusals::Refusals;
@@ -74,6 +78,7 @@ struct SampleState {
 }
 
 pub struct Fleet {
+    pub events: FleetHistory,
     node_id: u16,
     start_time_ms: i64,
     /// The only lock that workers take, so traffic never waits for the table.
@@ -86,6 +91,7 @@ pub struct Fleet {
     is_isolated: AtomicBool,
     missing_peers_warning: Once,
     file: StateFile,
+    forgotten_file: StateFile,
     stall_count: AtomicU64,
 }
 
@@ -101,7 +107,9 @@ impl Fleet {
     pub fn open(node_id: u16, state_directory: &Path) -> Self {
         let (file, vehicles) = StateFile::open(state_directory.join("fleet.json"));
         let now_ms = read_clock_ms();
-        let table = Table::restore(now_ms, vehicles);
+        let mut table = Table::restore(now_ms, vehicles);
+        let (forgotten_file, forgotten) = StateFile::open(state_directory.join("forgotten.json"));
+        table.merge_forgotten(forgotten, 0);
         let restored = table.list_vehicles().into_iter();
         let restored = restored.filter(|vehicle| vehicle.node_id == node_id);
         let sample_state = SampleState {
@@ -122,6 +130,8 @@ impl Fleet {
             table: Mutex::new(table),
             missing_peers_warning: Once::new(),
             file,
+            forgotten_file,
+            events: FleetHistory::open(state_directory),
             stall_count: AtomicU64::default(),
         }
     }
@@ -203,6 +213,30 @@ impl Fleet {
             .add_reasons(now_ms, &mut vehicles);
         sort_worst_first(&mut vehicles);
         vehicles.into()
+    }
+
+    /// Removes a vehicle from every node's view, until one receives a packet from it.
+    pub async fn forget_vehicle(&self, name: &str, nodes: &[NodeStatus]) -> Result<()> {
+        let vehicles = self.list_vehicles(nodes);
+        let vehicle = vehicles.iter().find(|vehicle| vehicle.name == name);
+        let vehicle = vehicle.with_context(|| format!("no vehicle has the name {name:?}"))?;
+        let node_id = vehicle.node_id;
+        ensure!(
+            !vehicle.state.is_current(),
+            "{name} is connected to node {node_id}; stop its agent or revoke its certificate first"
+        );
+        let forgotten = [(name.to_owned(), read_clock_ms())].into();
+        self.table.lock().unwrap().merge_forgotten(forgotten, 0);
+        self.save_forgotten().await;
+        info!(vehicle = name, "vehicle forgotten");
+        Ok(())
+    }
+
+    async fn save_forgotten(&self) {
+        let forgotten = self.table.lock().unwrap().take_unsaved_forgotten();
+        if let Some(forgotten) = forgotten {
+            self.forgotten_file.save(forgotten).await;
+        }
     }
 
     pub fn get_stall_count(&self) -> u64 {
@@ -295,9 +329,14 @@ impl Fleet {
         status.node_id = self.node_id;
         let (vehicle, is_stalled) = (status.name.clone(), status.state == VehicleState::Stalled);
         let mut table = self.table.lock().unwrap();
-        let was_stalled = table.get_state(&vehicle) == Some(VehicleState::Stalled);
+        let old = table.get_status(&vehicle);
         // Silence is no stall if another node has newer data.
-        if !table.merge_status(status) || is_stalled == was_stalled {
+        let is_stored = table.merge_status(status);
+        let Some(new) = table.get_status(&vehicle).filter(|_| is_stored) else {
+            return;
+        };
+        self.events.record_status(old.as_deref(), &new);
+        if is_stalled == old.is_some_and(|old| old.state == VehicleState::Stalled) {
             return;
         }
         if is_stalled {
@@ -326,7 +365,11 @@ impl Fleet {
         self.table.lock().unwrap().remove_expired(read_clock_ms());
         let vehicles = self.table.lock().unwrap().list_vehicles();
         let vehicle_count = vehicles.len();
-        self.file.save(vehicles).await;
+        tokio::join!(
+            self.file.save(vehicles),
+            self.save_forgotten(),
+            self.events.history.flush()
+        );
         vehicle_count
     }
 }

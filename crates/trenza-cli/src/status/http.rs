@@ -1,6 +1,7 @@
 //! The read-only HTTP server on `metrics_listen`: metrics, health checks and the fleet page.
 
 mod connections;
+mod search;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,7 @@ use trenza_linux::listener::{bind_tcp_listener, create_tcp_socket};
 use trenza_wire::status::{NodeStatus, Status, VehicleState, VehicleStatus, count_vehicles};
 
 use crate::control::StatusSource;
+use crate::status::events::describe_events;
 use crate::status::metrics;
 
 /// Vehicles in one answer, so that the page's cost does not grow with the fleet.
@@ -65,6 +67,11 @@ pub fn spawn_server(listener: Option<TcpListener>, source: Source) {
             asset("text/css", include_str!("page/fleet.css")),
         )
         .route("/fleet.json", get(serve_fleet))
+        .route("/events.json", get(serve_events))
+        .route(
+            "/timeline.js",
+            asset("text/javascript", include_str!("page/timeline.js")),
+        )
         .route("/status.json", get(serve_status))
         .route("/metrics", get(serve_metrics))
         .route("/healthz", get(|| async { "ok\n" }))
@@ -99,11 +106,28 @@ async fn serve_readiness(State(source): State<Source>) -> (StatusCode, &'static 
     }
 }
 
+#[derive(Deserialize)]
+struct EventQuery {
+    vehicle: Option<String>,
+    /// A Unix time. The answer also has the last change of each subject before it.
+    #[serde(default)]
+    since_ms: i64,
+}
+
+async fn serve_events(State(source): State<Source>, Query(query): Query<EventQuery>) -> Response {
+    match source.list_events(query.vehicle).await {
+        Ok(list) => Json(describe_events(list.events, query.since_ms, true)).into_response(),
+        Err(error) => (StatusCode::NOT_FOUND, error.to_string()).into_response(),
+    }
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct FleetQuery {
-    /// Part of a vehicle's name, in any case.
+    /// A [search](search::Search) for a vehicle's name.
     filter: String,
+    /// The states to list, separated by commas. Empty for all.
+    state: String,
     /// Counted from 0.
     page: usize,
 }
@@ -125,9 +149,16 @@ async fn serve_fleet(State(source): State<Source>, Query(query): Query<FleetQuer
     let Status::Gateway(gateway) = source.get_status() else {
         return StatusCode::NOT_FOUND.into_response();
     };
-    let filter = query.filter.trim().to_lowercase();
-    let vehicles = gateway.vehicles.iter();
-    let matches: Vec<_> = (vehicles.filter(|v| v.name.to_lowercase().contains(&filter))).collect();
+    let has_state = |vehicle: &&VehicleStatus| {
+        query.state.is_empty()
+            || query
+                .state
+                .split(',')
+                .any(|state| state == vehicle.state.to_string())
+    };
+    let vehicles = gateway.vehicles.iter().filter(has_state);
+    let matches =
+        search::Search::new(&query.filter).select_matches(vehicles, |vehicle| &vehicle.name);
     let page_count = matches.len().div_ceil(PAGE_LENGTH).max(1);
     let page = query.page.min(page_count - 1);
     Json(FleetPage {

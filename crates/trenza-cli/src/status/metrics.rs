@@ -150,6 +150,12 @@ const VEHICLES: &[Definition<usize>] = &[("vehicles", Gauge, "Vehicles", |n| *n 
 const UNVERIFIED_VEHICLES: &[Definition<usize>] = &[("vehicles_unverified", Gauge, "Vehicles whose feed has no measurement at its service", |n| *n as f64)];
 #[rustfmt::skip]
 const SERVICE_STATE: &[Definition<bool>] = &[("service_state", Gauge, "1 for the state that is measured at the service", |is_set| (*is_set).into())];
+#[rustfmt::skip]
+const INTERRUPTED_FEEDS: &[Definition<usize>] = &[("feeds_interrupted", Gauge, "Vehicles whose feed is late, or that fell silent with a feed in the last 10 minutes", |n| *n as f64)];
+#[rustfmt::skip]
+const NODES: &[Definition<usize>] = &[("nodes_unreachable", Gauge, "Peers that do not answer this node", |n| *n as f64)];
+#[rustfmt::skip]
+const EVENT_STORE: &[Definition<Option<String>>] = &[("event_store_unavailable", Gauge, "1 while events are kept only in memory", |error| error.is_some().into())];
 const LINKS: &[Definition<usize>] = &[("links", Gauge, "Links of all vehicles", |n| *n as f64)];
 #[rustfmt::skip]
 const STALLS: &[Definition<u64>] = &[("vehicle_stalls", Counter, "Times that a vehicle lost every link", |n| *n as f64)];
@@ -197,6 +203,7 @@ struct MetricWriter<'a>(DescriptorEncoder<'a>);
 impl MetricWriter<'_> {
     fn write_agent(&mut self, agent: &AgentStatus) -> fmt::Result {
         self.write_unlabelled(REALTIME, &agent.realtime)?;
+        self.write_unlabelled(EVENT_STORE, &agent.event_store_error)?;
         let links = agent.links.iter();
         self.write(LINK, links.map(|l| (build_label("link", &l.name), &l.link)))?;
         let forwards = agent.forwards.iter().map(|forward| {
@@ -226,6 +233,13 @@ impl MetricWriter<'_> {
         )?;
         let unverified = vehicles.clone().filter(|vehicle| vehicle.is_unverified());
         self.write_unlabelled(UNVERIFIED_VEHICLES, &unverified.count())?;
+        let interrupted = vehicles
+            .clone()
+            .filter(|vehicle| vehicle.has_interrupted_feed());
+        self.write_unlabelled(INTERRUPTED_FEEDS, &interrupted.count())?;
+        let unreachable = gateway.nodes.iter().filter(|node| !node.answering);
+        self.write_unlabelled(NODES, &unreachable.count())?;
+        self.write_unlabelled(EVENT_STORE, &gateway.event_store_error)?;
         let counts = LinkState::VARIANTS.iter().map(|state| {
             let connected = vehicles
                 .clone()

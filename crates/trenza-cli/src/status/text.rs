@@ -22,6 +22,12 @@ pub fn format_status(status: &Status) -> String {
         Status::Gateway(gateway) => format_gateway(gateway),
         Status::Connector(connector) => format_connector(connector),
     };
+    let store_error = match status {
+        Status::Agent(agent) => agent.event_store_error.as_ref(),
+        Status::Gateway(gateway) => gateway.event_store_error.as_ref(),
+        Status::Connector(_) => None,
+    };
+    sections.extend(store_error.map(|error| format!("Events: kept only in memory: {error}")));
     sections.push(format_credentials(status.credentials()));
     sections.retain(|section| !section.is_empty());
     sections.join("\n\n")

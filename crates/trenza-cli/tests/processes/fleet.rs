@@ -3,6 +3,7 @@
 mod browser;
 mod causes;
 mod degradation;
+mod events;
 mod failed_services;
 mod health_checks;
 mod idle_feeds;
@@ -10,6 +11,7 @@ mod machine_pauses;
 mod measured_feed;
 mod page;
 mod page_faults;
+mod page_history;
 mod peers;
 mod random_faults;
 mod sites;

@@ -17,9 +17,18 @@ impl ControlStream {
         stream.send.mark_idle();
         let decoder = Decoder::default();
         let mut control = Self { stream, decoder };
-        let capabilities = [Capability::ServiceStates, Capability::ConnectorReports].into();
+        let capabilities = [
+            Capability::ServiceStates,
+            Capability::ConnectorReports,
+            Capability::Events,
+        ]
+        .into();
         (control.send_message(&Message::Hello { capabilities })).await?;
         Ok(control)
+    }
+
+    pub fn set_class(&mut self, class: trenza::Class) {
+        self.stream.send.set_class(class);
     }
 
     /// It need not wait for the peer's capabilities, because a peer skips what it does not know.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
-use super::{VehicleLinkStatus, VehicleReport};
+use super::{PARKED_DURATION_MS, VehicleLinkStatus, VehicleReport};
 use crate::control::ServiceState;
 
 /// Fields that end with `_time_ms` are Unix times on the clock of the gateway that gives the status.
@@ -20,6 +20,9 @@ pub struct VehicleStatus {
     /// Why the state is not `healthy`, most important first.
     pub reasons: Vec<String>,
     pub state_duration_s: u64,
+    /// The time since the last data of a feed whose source has fallen silent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_silence_s: Option<u64>,
     pub connection_count: usize,
     pub stall_count: u64,
     pub receive_bits_per_s: u64,
@@ -62,6 +65,19 @@ impl VehicleStatus {
             .as_ref()
             .and_then(|each| each.feed.service_state);
         self.get_feed_age_ms().is_some() && state == Some(ServiceState::Unverified)
+    }
+
+    /// Whether the feed is late, or the vehicle was last heard with a feed, and too recently to be parked.
+    pub fn has_interrupted_feed(&self) -> bool {
+        let feed = self.report.as_ref().map(|report| &report.feed);
+        match self.state {
+            VehicleState::Late => true,
+            VehicleState::Stalled | VehicleState::Unknown => {
+                feed.is_some_and(|feed| feed.age_ms.is_some() || feed.error.is_some())
+                    && self.state_duration_s < PARKED_DURATION_MS.cast_unsigned() / 1000
+            }
+            _ => false,
+        }
     }
 
     pub fn is_timely(&self) -> bool {
@@ -130,6 +146,9 @@ pub struct NodeStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub site: Option<String>,
     pub address: String,
+    /// The `HOST:PORT` of its fleet page, if it has one that other hosts may reach.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub page_address: Option<String>,
     pub answering: bool,
     /// The time since the node's latest answer.
     pub data_age_s: Option<u64>,
@@ -137,23 +156,24 @@ pub struct NodeStatus {
     pub error: Option<String>,
 }
 
-/// Orders by state, then by longest silence, oldest late feed, fewest working links and most stalls.
+/// Orders the interrupted feeds first, then those whose source has just stopped, and then the rest. Within
+/// each group, it orders by state, newest silence, oldest late feed, fewest working links and most stalls.
 /// RTT, loss and a timely feed's age are left out, because they would reorder the rows all the time.
 pub fn sort_worst_first(vehicles: &mut [VehicleStatus]) {
     vehicles.sort_by_cached_key(|vehicle| {
-        // Whole seconds alone would swap two silent vehicles between refreshes.
-        let is_silent = vehicle.state == VehicleState::Stalled;
-        let silence_start_ms = is_silent.then_some(vehicle.state_time_ms);
-        let delay_s = match vehicle.state {
-            VehicleState::Stalled => vehicle.state_duration_s,
+        let delay = match vehicle.state {
+            VehicleState::Stalled => vehicle.state_time_ms.max(0).cast_unsigned(),
             VehicleState::Late => vehicle.get_feed_age_ms().unwrap_or(u64::MAX) / 1000,
             _ => 0,
         };
+        let has_source_stopped = (vehicle.source_silence_s)
+            .is_some_and(|silence_s| silence_s < PARKED_DURATION_MS.cast_unsigned() / 1000);
         let links = vehicle.links.iter();
         (
+            !vehicle.has_interrupted_feed(),
+            !vehicle.has_interrupted_feed() && !has_source_stopped,
             vehicle.state,
-            Reverse(delay_s),
-            silence_start_ms,
+            Reverse(delay),
             links
                 .filter(|link| link.is_working() && !link.backup)
                 .count(),
@@ -176,14 +196,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn silences_of_the_same_second_keep_their_order() {
-        let mut vehicles = [("a", 1600), ("b", 1400)].map(|(name, state_time_ms)| VehicleStatus {
-            name: name.into(),
-            state: VehicleState::Stalled,
-            state_time_ms,
-            ..VehicleStatus::default()
+    fn a_feed_that_has_just_stopped_ranks_above_parked_vehicles() {
+        use VehicleState::{Healthy, Late, Stalled};
+        let rows = [
+            (Stalled, Some(100), 4, None),
+            (Stalled, Some(100), 60, None),
+            (Late, Some(9000), 9, None),
+            (Healthy, None, 900, Some(20)),
+            (Stalled, None, 5, None),
+            (Stalled, Some(100), 3600, None),
+            (Healthy, None, 900, Some(700)),
+        ];
+        let mut vehicles = rows.map(|(state, age_ms, state_duration_s, source_silence_s)| {
+            let mut report = VehicleReport::default();
+            report.feed.age_ms = age_ms;
+            VehicleStatus {
+                state,
+                state_duration_s,
+                source_silence_s,
+                state_time_ms: 10_000_000 - 1000 * state_duration_s.cast_signed(),
+                report: Some(report.into()),
+                ..VehicleStatus::default()
+            }
         });
+        vehicles.reverse();
         sort_worst_first(&mut vehicles);
-        assert_eq!(vehicles.map(|vehicle| vehicle.name), ["b", "a"]);
+        let order = vehicles.map(|vehicle| (vehicle.state_duration_s, vehicle.source_silence_s));
+        assert_eq!(order, rows.map(|row| (row.2, row.3)));
     }
 }

@@ -14,11 +14,15 @@ pub const MAX_REPORT_LENGTH: u32 = 24 << 10;
 /// The most gateway addresses in a report, whose size must not grow with the cluster.
 const MAX_GATEWAY_COUNT: usize = 6;
 const MAX_WARNING_COUNT: usize = 8;
+const MAX_REPORTED_STALL_COUNT: usize = 8;
 /// Longest name or reason, in characters.
 const MAX_TEXT_LENGTH: usize = 160;
 
 /// Keeps sums of a vehicle's durations and a gateway's times from overflowing.
 pub const MAX_TIME_MS: u64 = 1 << 48;
+
+/// A vehicle that was off for this long was parked, which has ended its feed.
+pub const PARKED_DURATION_MS: i64 = 600_000;
 
 /// Bytes by UTC month, such as `2027-01`, and then by link.
 pub type MonthlyUsage = BTreeMap<Name, BTreeMap<Name, LinkUsage>>;
@@ -67,6 +71,9 @@ pub struct VehicleReport {
 pub struct FeedStatus {
     /// The recent maximum age of an unconfirmed byte, or `None` while nothing is sent.
     pub age_ms: Option<u64>,
+    /// While nothing is sent, the time since the last data from its source, if this process has had any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub idle_ms: Option<u64>,
     /// Whether the age is past 1 s plus three RTTs of the best working link.
     pub late: bool,
     /// Whether the feed became late although the links had delivered it to a gateway.
@@ -149,7 +156,9 @@ impl VehicleReport {
         self.gateways.truncate(MAX_GATEWAY_COUNT);
         self.gateways.sort_unstable();
         self.gateways.dedup();
-        let times_ms = self.feed.age_ms.iter_mut().chain([&mut self.uptime_ms]);
+        self.stalls.truncate(MAX_REPORTED_STALL_COUNT);
+        let times_ms = self.feed.age_ms.iter_mut().chain(&mut self.feed.idle_ms);
+        let times_ms = times_ms.chain([&mut self.uptime_ms]);
         let stall_ages_ms = self.stalls.iter_mut().map(|stall| &mut stall.age_ms);
         (times_ms.chain(stall_ages_ms)).for_each(|time_ms| *time_ms = MAX_TIME_MS.min(*time_ms));
         self.feed.error.iter_mut().for_each(sanitize_text);

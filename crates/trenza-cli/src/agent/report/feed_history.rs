@@ -37,13 +37,14 @@ pub struct FeedHistory {
 
 impl FeedHistory {
     /// `rtt` is the unloaded RTT of the best working link that may carry the feed, if there is one.
+    /// Returns the feed's age, or for how long an idle vehicle has had no link.
     pub fn record_sample(
         &mut self,
         now: Instant,
         age: Duration,
         sent_bytes: u64,
         rtt: Option<Duration>,
-    ) {
+    ) -> Duration {
         self.rtt = rtt.unwrap_or(self.rtt);
         let bound = trenza_proto::compute_recovery_bound(self.rtt);
         let has_recovered = age < bound / 2;
@@ -69,6 +70,11 @@ impl FeedHistory {
                 self.stall_count += 1;
             }
         }
+        delay
+    }
+
+    pub fn get_latest_stall(&self) -> Option<Range<Instant>> {
+        self.stalls.front().cloned()
     }
 
     pub fn get_status(&self, now: Instant) -> FeedStatus {
@@ -81,6 +87,8 @@ impl FeedHistory {
             .map(|(_, age, _)| age.as_millis() as u64);
         FeedStatus {
             age_ms: ages.max().filter(|_| is_active),
+            idle_ms: (self.last_activity.filter(|_| !is_active))
+                .map(|time| (now - time).as_millis() as u64),
             late: self.samples.iter().any(|(.., is_late)| *is_late),
             ..FeedStatus::default()
         }

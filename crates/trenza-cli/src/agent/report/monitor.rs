@@ -11,6 +11,7 @@ use trenza_wire::status::{
 };
 
 use super::drop_meter::{DatagramCounts, DropMeter};
+use super::events::{FeedMeasurement, find_cause};
 use super::feed_history::FeedHistory;
 use super::usage::UsageMeter;
 use crate::agent::Agent;
@@ -139,21 +140,17 @@ impl Monitor {
         self.usage.set_time(credentials.time.as_secs());
         self.count_traffic(now, agent);
 
-        let transport_age = agent.endpoint.realtime_status().unwrap_or_default().age;
+        let transport = agent.endpoint.realtime_status().unwrap_or_default();
         let links = agent.describe_links(&link_stats);
         let rtt = self.find_feed_rtt(&agent.config.links, &links, &link_stats);
         let feeds = (agent.forwards.iter()).filter_map(|forward| forward.sample_feed(now, rtt));
         let feeds =
             Vec::from_iter(feeds.chain(agent.tunnel.iter().filter_map(|each| each.sample_feed())));
         let age = feeds.iter().map(|feed| feed.age).max().unwrap_or_default();
-        self.history.record_sample(
-            now,
-            age,
-            feeds.iter().map(|feed| feed.sent_bytes).sum(),
-            rtt,
-        );
+        let sent_bytes = feeds.iter().map(|feed| feed.sent_bytes).sum();
+        let delay = self.history.record_sample(now, age, sent_bytes, rtt);
         let mut feed = self.history.get_status(now);
-        let is_late_on_links = transport_age >= age / 2;
+        let is_late_on_links = transport.age >= age / 2;
         let is_connected = feeds
             .iter()
             .any(|feed| feed.age == age && feed.is_connected);
@@ -184,7 +181,7 @@ impl Monitor {
             .zip(&agent.config.links)
             .zip(&mut self.links);
         let credentials = CredentialStatus::from(credentials);
-        VehicleReport {
+        let report = VehicleReport {
             uptime_ms: uptime.as_millis() as u64,
             feed,
             warnings,
@@ -196,7 +193,27 @@ impl Monitor {
             certificate_expires_in_s: credentials.expires_in_s,
             certificate_expires_soon: credentials.expires_soon,
             ..VehicleReport::default()
-        }
+        };
+        let measurement = FeedMeasurement {
+            time: now,
+            delay,
+            has_feed: report.feed.age_ms.is_some(),
+            sent_bytes,
+            stall: self.history.get_latest_stall(),
+            cause: find_cause(
+                &report,
+                &link_stats,
+                is_connected.then_some(is_late_on_links),
+            ),
+        };
+        let routes = agent.describe_routes(&link_stats);
+        (agent.reporter.recorder).record_sample(
+            &report,
+            measurement,
+            routes,
+            transport.uses_backup,
+        );
+        report
     }
 
     fn describe_drops(&mut self, now: Instant, agent: &Agent) -> Vec<String> {

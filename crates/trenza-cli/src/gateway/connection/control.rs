@@ -45,6 +45,9 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
                         control.send_message(&Message::Connector(report)).await?;
                         continue;
                     }
+                    message @ (Message::QueryEvents { .. } | Message::Events { .. }) => {
+                        return Box::pin(node.fleet.events.serve_stream(vehicle, control, message)).await;
+                    }
                     _ => continue,
                 };
                 ensure!(

@@ -9,6 +9,7 @@
 //! connection, by one peer at a time and at a limited rate.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -32,6 +33,8 @@ use trenza_wire::protocol::{read_message, write_message};
 use trenza_wire::status::{NodeStatus, VehicleStatus};
 
 use super::clock_offset::ClockOffset;
+use super::replication::Replication;
+use super::table::ForgottenVehicles;
 use super::{Fleet, read_clock_ms};
 use crate::config::{GatewayConfig, HostPort};
 
@@ -83,6 +86,10 @@ struct Update<Vehicle> {
     vehicles: Vec<Vehicle>,
     #[serde(default)]
     stores: Vec<StoreClaim>,
+    /// Present in the first answer after each change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    forgotten: Option<ForgottenVehicles>,
+    metrics_listen: Option<SocketAddr>,
 }
 
 #[derive(Default)]
@@ -90,6 +97,7 @@ struct PeerState {
     /// The node's ID and the time of its latest answer.
     answer: Option<(u16, Instant)>,
     site: Option<String>,
+    page_address: Option<String>,
     is_own_address: bool,
     error: Option<String>,
 }
@@ -102,6 +110,8 @@ struct Peer {
 pub struct Cluster {
     fleet: Arc<Fleet>,
     site: Option<String>,
+    metrics_listen: Option<SocketAddr>,
+    replication: Replication,
     store_claims: Arc<StoreClaims>,
     /// A random value by which a node recognizes an address as its own.
     instance: u64,
@@ -129,6 +139,8 @@ impl Cluster {
         let cluster = Arc::new(Self {
             fleet: Arc::clone(fleet),
             site: config.site.as_ref().map(ToString::to_string),
+            metrics_listen: config.metrics_listen,
+            replication: Replication::new(&fleet.events.history),
             store_claims: Arc::clone(store_claims),
             instance: rand::random(),
             credentials,
@@ -181,6 +193,7 @@ impl Cluster {
             node_id: Some(self.fleet.node_id),
             site: self.site.clone(),
             address: listen.to_string(),
+            page_address: None,
             answering: true,
             data_age_s: Some(0),
             error: None,
@@ -192,6 +205,7 @@ impl Cluster {
                 node_id: state.answer.map(|(node_id, _)| node_id),
                 site: state.site.clone(),
                 address: address.clone(),
+                page_address: state.page_address.clone(),
                 answering: data_age.is_some_and(|age| age < MAX_DATA_AGE),
                 data_age_s: data_age.map(|age| age.as_secs()),
                 error: state.error.clone(),
@@ -220,13 +234,16 @@ impl Cluster {
         });
     }
 
-    async fn answer_polls(&self, connection: &Connection) -> Result<()> {
+    async fn answer_polls(self: &Arc<Self>, connection: &Connection) -> Result<()> {
         let identity = connection.peer_identity().context("no certificate")?;
         let verifier = self.verifier.wait().borrow().clone();
         // The handshake also admits a vehicle's key usage.
         verifier.verify_cluster_node(&identity.certificates, verifier.current_time()?)?;
         let (mut send, mut receive) = timeout(MESSAGE_TIMEOUT, connection.accept_bi()).await??;
-        let (node_id, mut version) = (self.fleet.node_id, 0);
+        let (cluster, peer) = (Arc::clone(self), connection.clone());
+        let _replication_task =
+            spawn_replication(async move { cluster.replication.answer_queries(&peer).await });
+        let (node_id, mut version, mut forgotten_version) = (self.fleet.node_id, 0, 0);
         let mut is_first = true;
         while let Ok(request) = timeout(
             MESSAGE_TIMEOUT,
@@ -263,6 +280,9 @@ impl Cluster {
                 time_ms: read_clock_ms(),
                 vehicles,
                 stores: self.store_claims.list_own_claims(),
+                forgotten: (self.fleet.table.lock().unwrap())
+                    .list_forgotten(&mut forgotten_version),
+                metrics_listen: self.metrics_listen,
             };
             write_message(&mut send, &update).await?;
         }
@@ -350,14 +370,14 @@ impl Cluster {
 
     /// Polls until an error occurs, or the node turns out to be this one.
     async fn poll_peer(
-        &self,
+        self: &Arc<Self>,
         address: &str,
         connection: &Connection,
         state: &Mutex<PeerState>,
         backoff: &mut Backoff,
     ) -> Result<()> {
         let (mut send, mut receive) = connection.open_bi().await?;
-        let mut clock_offset = ClockOffset::default();
+        let (mut clock_offset, mut replication_task) = (ClockOffset::default(), None);
         // The first poll asks for no relay, because the other nodes have not answered yet.
         let mut needs_relay = None;
         loop {
@@ -395,7 +415,16 @@ impl Cluster {
                 update.vehicles,
                 offset_ms,
             );
+            if let Some(forgotten) = update.forgotten {
+                (self.fleet.table.lock().unwrap()).merge_forgotten(forgotten, offset_ms);
+            }
+            replication_task.get_or_insert_with(|| {
+                let (cluster, peer) = (Arc::clone(self), connection.clone());
+                spawn_replication(async move { cluster.replication.follow_peer(&peer).await })
+            });
             let answered = PeerState {
+                page_address: (update.metrics_listen)
+                    .and_then(|listen| find_page_address(address, listen)),
                 answer: Some((node_id, Instant::now())),
                 site: update.site.filter(|site| site.parse::<Site>().is_ok()),
                 ..PeerState::default()
@@ -407,5 +436,29 @@ impl Cluster {
             backoff.reset();
             sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+fn spawn_replication(
+    task: impl Future<Output = Result<Infallible>> + Send + 'static,
+) -> AbortOnDropHandle<()> {
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        let Err(error) = task.await;
+        debug!(
+            error = format!("{error:#}"),
+            "the copying of events has ended"
+        );
+    }))
+}
+
+/// Where a browser finds the page of the peer at `address`, whose server is bound to `listen`.
+fn find_page_address(address: &str, listen: SocketAddr) -> Option<String> {
+    let (host, _) = address.rsplit_once(':')?;
+    let is_local = address
+        .parse::<SocketAddr>()
+        .map_or(host == "localhost", |peer| peer.ip().is_loopback());
+    match listen.ip().is_unspecified() {
+        true => Some(format!("{host}:{}", listen.port())),
+        false => (is_local || !listen.ip().is_loopback()).then(|| listen.to_string()),
     }
 }

@@ -3,10 +3,8 @@
 //! An agent knows only its own uptime, and a vehicle's clock may be wrong. The stall's start
 //! therefore comes from the gateway's record of the previous process, and its end from the new one.
 
-use trenza_wire::status::{Resumption, Stall, VehicleReport, VehicleStatus};
+use trenza_wire::status::{PARKED_DURATION_MS, Resumption, Stall, VehicleReport, VehicleStatus};
 
-/// A vehicle whose agent was off for this long was parked, which has ended its feed.
-const MIN_PARKED_DURATION_MS: i64 = 600_000;
 /// A heartbeat's interval and a confirmation's delay can account for a shorter gap.
 const MIN_STALL_DURATION_MS: i64 = 2500;
 
@@ -21,8 +19,7 @@ pub fn find_interruption(row: &VehicleStatus, restart_time_ms: i64) -> Option<i6
         false => inherited?,
     };
     let start_ms = row.find_stall_start().or(row.feed_time_ms).or(inherited);
-    (restart_time_ms - last_time_ms < MIN_PARKED_DURATION_MS)
-        .then(|| start_ms.unwrap_or(last_time_ms))
+    (restart_time_ms - last_time_ms < PARKED_DURATION_MS).then(|| start_ms.unwrap_or(last_time_ms))
 }
 
 /// Adds the stall from `start_ms` until the feed's first delivery to `report`, which was made at

@@ -20,6 +20,9 @@ const MAX_TRANSIT_MS: i64 = 1000;
 /// How long a vehicle that never returns stays listed. It covers a billing month.
 const RETENTION_MS: i64 = 40 * 24 * 3600 * 1000;
 
+/// When an operator has removed each vehicle, by its name.
+pub type ForgottenVehicles = BTreeMap<String, i64>;
+
 #[derive(Default)]
 pub struct Table {
     /// Each status with the `version` that stored it.
@@ -28,6 +31,11 @@ pub struct Table {
     changes: BTreeMap<(u16, u64), Arc<VehicleStatus>>,
     version: u64,
     needs_save: bool,
+    /// No row has a packet from before its vehicle's time here.
+    forgotten: ForgottenVehicles,
+    /// It rises with each addition to `forgotten`.
+    forgotten_version: u64,
+    saved_forgotten_version: u64,
 }
 
 impl Table {
@@ -82,7 +90,8 @@ impl Table {
     /// Stores `status` unless the table has a newer one, and returns whether it did.
     pub fn merge_status(&mut self, mut status: VehicleStatus) -> bool {
         let old = self.rows.get(&status.name).map(|(_, old)| old);
-        if old.is_some_and(|old| !is_newer(&status, old)) {
+        let is_forgotten = self.forgotten.get(&status.name) >= Some(&status.packet_time_ms);
+        if is_forgotten || old.is_some_and(|old| !is_newer(&status, old)) {
             return false;
         }
         if let Some(old) = old {
@@ -123,12 +132,39 @@ impl Table {
         }
     }
 
-    pub fn get_status(&self, name: &str) -> Option<Arc<VehicleStatus>> {
-        Some(Arc::clone(&self.rows.get(name)?.1))
+    /// Removes the rows that `forgotten` covers, whose times are `offset_ms` behind this node's clock.
+    pub fn merge_forgotten(&mut self, forgotten: ForgottenVehicles, offset_ms: i64) {
+        for (name, time_ms) in forgotten {
+            let time_ms = time_ms.saturating_add(offset_ms);
+            // A copy that a peer returns is no change.
+            if self.forgotten.get(&name) > Some(&time_ms.saturating_sub(MAX_TRANSIT_MS)) {
+                continue;
+            }
+            if (self.rows.get(&name)).is_some_and(|(_, row)| row.packet_time_ms <= time_ms)
+                && let Some((version, row)) = self.rows.remove(&name)
+            {
+                self.changes.remove(&(row.node_id, version));
+            }
+            self.forgotten.insert(name, time_ms);
+            self.forgotten_version += 1;
+            self.needs_save = true;
+        }
     }
 
-    pub fn get_state(&self, name: &str) -> Option<VehicleState> {
-        Some(self.rows.get(name)?.1.state)
+    /// All forgotten vehicles, if there is a new one since `version`, which this advances.
+    pub fn list_forgotten(&self, version: &mut u64) -> Option<ForgottenVehicles> {
+        (std::mem::replace(version, self.forgotten_version) != self.forgotten_version)
+            .then(|| self.forgotten.clone())
+    }
+
+    pub fn take_unsaved_forgotten(&mut self) -> Option<ForgottenVehicles> {
+        let mut version =
+            std::mem::replace(&mut self.saved_forgotten_version, self.forgotten_version);
+        self.list_forgotten(&mut version)
+    }
+
+    pub fn get_status(&self, name: &str) -> Option<Arc<VehicleStatus>> {
+        Some(Arc::clone(&self.rows.get(name)?.1))
     }
 
     pub fn list_vehicles(&self) -> Vec<Arc<VehicleStatus>> {
@@ -159,6 +195,7 @@ impl Table {
         let is_retained = |status: &VehicleStatus| now_ms - status.packet_time_ms < RETENTION_MS;
         self.rows.retain(|_, (_, status)| is_retained(status));
         self.changes.retain(|_, status| is_retained(status));
+        (self.forgotten).retain(|_, time_ms| now_ms.saturating_sub(*time_ms) < RETENTION_MS);
     }
 }
 
@@ -278,6 +315,12 @@ pub fn compute_current_status(
     if !status.state.is_current() {
         (status.receive_bits_per_s, status.send_bits_per_s) = (0, 0);
     }
+    let idle_ms = (status.report.as_ref()).and_then(|report| report.feed.idle_ms);
+    status.source_silence_s = (idle_ms.zip(status.report_time_ms))
+        .filter(|_| status.state.is_current())
+        .map(|(idle_ms, time_ms)| {
+            idle_ms.saturating_add_signed(now_ms.saturating_sub(time_ms)) / 1000
+        });
     status.state_duration_s = u64::try_from(now_ms - status.state_time_ms).unwrap_or(0) / 1000;
     status
 }
@@ -410,8 +453,8 @@ mod tests {
             }
         });
         assert_eq!(
-            Table::restore(100_000, vehicles.into()).get_state(""),
-            Some(Offline)
+            Table::restore(100_000, vehicles.into()).list_vehicles()[0].state,
+            Offline
         );
     }
 
@@ -431,7 +474,7 @@ mod tests {
                 assert_eq!(status.state, expected);
                 assert_eq!(status.report.is_some(), expected == Unknown);
                 peer_table.merge_status(status);
-                assert_eq!(peer_table.get_state(""), Some(expected));
+                assert_eq!(peer_table.list_vehicles()[0].state, expected);
             }
         }
     }

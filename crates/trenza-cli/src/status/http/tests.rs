@@ -24,6 +24,7 @@ impl StatusSource for FixedFleet {
             draining: false,
             vehicles: Arc::clone(&self.0),
             stall_count: 0,
+            event_store_error: None,
             services: Vec::new(),
             connectors: Vec::new(),
             uploads: Default::default(),

@@ -1,7 +1,9 @@
 // Polls one page of vehicles, and updates the document in place.
-import { createElement, renderNode, renderVehicle } from "./render.js";
+import { createElement, isCurrent, renderNode, renderNodeLinks, renderVehicle } from "./render.js";
+import { PERIODS, renderTimeline } from "./timeline.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const TIMELINE_INTERVAL_MS = 3000;
 const REQUEST_TIMEOUT_MS = 3000;
 // The gateway shows its last page for any index up to this one.
 const MAX_PAGE_INDEX = 1e6;
@@ -9,6 +11,10 @@ const MAX_PAGE_INDEX = 1e6;
 const getElement = (id) => document.getElementById(id);
 const parameters = new URLSearchParams(location.search);
 let page = Math.min(Math.max(0, parseInt(parameters.get("page"), 10) || 0), MAX_PAGE_INDEX);
+// The states that are listed; none means all.
+const selectedStates = new Set(parameters.get("state")?.split(",").filter(Boolean));
+// The latest answer, whose nodes are offered once this one fails.
+let latestFleet;
 let latestRequestId = 0;
 let refreshTimer;
 // The listed vehicles' elements, by name.
@@ -44,9 +50,39 @@ function preserveSelection(updateDocument) {
 }
 
 function createRow() {
-  const row = createElement("details", "vehicle");
+  const row = createElement("details", "vehicle", createElement("summary", ""), createElement("div", "details"));
   row.addEventListener("toggle", refreshFleet);
   return row;
+}
+
+function createTimeline(row) {
+  const period = createElement("select", "", ...Object.entries(PERIODS).map(([label, lengthMs]) => new Option(label, lengthMs)));
+  period.ariaLabel = "Period";
+  period.value = PERIODS["1 h"];
+  period.addEventListener("change", () => {
+    row.timelineTimeMs = undefined;
+    refreshFleet();
+  });
+  const heading = createElement("h2", "", "History of the last ", period);
+  return row.appendChild(createElement("section", "timeline", heading, createElement("div", "")));
+}
+
+async function refreshTimeline(row, vehicle, nowMs) {
+  if (Math.abs(nowMs - row.timelineTimeMs) < TIMELINE_INTERVAL_MS) return;
+  row.timelineTimeMs = nowMs;
+  const timeline = row.querySelector(".timeline") ?? createTimeline(row);
+  const startMs = nowMs - Number(timeline.querySelector("select").value);
+  const knownMs = isCurrent(vehicle) ? nowMs : vehicle.packet_time_ms;
+  const children = await fetchJson("events.json", new URLSearchParams({ vehicle: vehicle.name, since_ms: startMs })).then(
+    (events) => renderTimeline(events, startMs, nowMs, knownMs),
+    (error) => [`The history is unavailable (${error.message}).`],
+  );
+  if (row.timelineTimeMs !== nowMs) return;
+  // The list keeps its nodes, so that its text can be selected.
+  const [drawing, list] = timeline.lastChild.children;
+  if (!list || children.length === 1) return timeline.lastChild.replaceChildren(...children);
+  drawing.replaceWith(children[0]);
+  updateChildren(list, [...children[1].childNodes]);
 }
 
 function updateRows({ vehicles, time_ms: nowMs }) {
@@ -56,16 +92,24 @@ function updateRows({ vehicles, time_ms: nowMs }) {
   const list = getElement("vehicles");
   vehicles.forEach((vehicle, index) => {
     const row = rows.get(vehicle.name);
-    updateChildren(row, renderVehicle(vehicle, nowMs, row.open));
+    renderVehicle(vehicle, nowMs, row.open).forEach((part, index) => updateChildren(row.children[index], [...part.childNodes]));
+    if (row.open) refreshTimeline(row, vehicle, nowMs);
     if (list.children[index] !== row) list.insertBefore(row, list.children[index] ?? null);
   });
 }
 
 function renderFleet(fleet) {
-  page = fleet.page;
-  const renderCount = ([state, count]) =>
-    createElement("span", `badge ${count > 0 ? state : ""}`, `${count} ${state}`);
+  [page, latestFleet] = [fleet.page, fleet];
+  const renderCount = ([state, count]) => {
+    const button = createElement("button", `badge ${count > 0 ? state : ""}`, `${count} ${state}`);
+    button.addEventListener("click", () => {
+      if (!selectedStates.delete(state)) selectedStates.add(state);
+      showPage(0);
+    });
+    return button;
+  };
   updateChildren(getElement("counts"), fleet.counts.map(renderCount));
+  fleet.counts.forEach(([state], index) => (getElement("counts").children[index].ariaPressed = selectedStates.has(state)));
   updateChildren(getElement("nodes"), fleet.nodes.map((node) => renderNode(node, fleet)));
   updateChildren(getElement("position"), [new Text(`Page ${page + 1} of ${fleet.page_count}`)]);
   getElement("previous").disabled = page === 0;
@@ -74,23 +118,26 @@ function renderFleet(fleet) {
   updateRows(fleet);
 }
 
-async function fetchFleet(query) {
+async function fetchJson(path, query) {
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(`fleet.json?${query}`, { signal, cache: "no-store" });
+  const response = await fetch(`${path}?${query}`, { signal, cache: "no-store" });
   if (!response.ok) throw new Error(`HTTP status ${response.status}`);
   return response.json();
 }
 
 function buildQuery() {
-  return new URLSearchParams({ filter: getElement("filter").value, page });
+  return new URLSearchParams({ filter: getElement("filter").value, state: [...selectedStates].join(), page });
 }
 
 async function refreshFleet() {
   clearTimeout(refreshTimer);
   const requestId = ++latestRequestId;
-  const result = await fetchFleet(buildQuery()).catch((error) => ({ error }));
+  const result = await fetchJson("fleet.json", buildQuery()).catch((error) => ({ error }));
   if (requestId !== latestRequestId) return;
   getElement("error").hidden = !result.error;
+  const links = result.error ? renderNodeLinks(latestFleet, buildQuery()) : [];
+  getElement("other-nodes").hidden = links.length === 0;
+  if (links.length !== getElement("other-nodes").children.length) getElement("other-nodes").replaceChildren(...links);
   document.body.classList.toggle("outdated", Boolean(result.error));
   if (result.error) {
     getElement("error").textContent =

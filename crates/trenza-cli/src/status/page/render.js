@@ -15,7 +15,7 @@ function formatQuantity(value, units) {
 const formatBytes = (bytes) => formatQuantity(bytes, ["B", "kB", "MB", "GB", "TB"]);
 const formatRate = (rate) => formatQuantity(rate, ["bit/s", "kbit/s", "Mbit/s"]);
 const TIME_FORMAT = new Intl.DateTimeFormat([], { dateStyle: "medium", timeStyle: "medium" });
-const formatTime = (timeMs) => TIME_FORMAT.format(Math.min(Math.max(timeMs, 0), 1e15));
+export const formatTime = (timeMs) => TIME_FORMAT.format(Math.min(Math.max(timeMs, 0), 1e15));
 
 function formatDuration(seconds) {
   if (seconds < 120) return `${Math.max(0, Math.floor(seconds))} s`;
@@ -23,13 +23,13 @@ function formatDuration(seconds) {
   return seconds < 172800 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86400)} days`;
 }
 
-function formatDelay(delayMs) {
+export function formatDelay(delayMs) {
   if (delayMs >= 10000) return formatDuration(delayMs / 1000);
   return `${(Math.max(1, Math.ceil(delayMs / 100)) / 10).toFixed(1)} s`;
 }
 
 const isWorking = (link) => link.state === "healthy" || link.state === "suspect";
-const isCurrent = (vehicle) => ["late", "degraded", "healthy"].includes(vehicle.state);
+export const isCurrent = (vehicle) => ["late", "degraded", "healthy"].includes(vehicle.state);
 const hasReason = (vehicle, prefix) => vehicle.reasons.some((reason) => reason.startsWith(prefix));
 // The latest report of such a vehicle is older than its fault.
 const hasCurrentLinks = (vehicle) => isCurrent(vehicle) && !hasReason(vehicle, "packets arrive");
@@ -39,6 +39,7 @@ function describeFeed(vehicle) {
   if (vehicle.state === "stalled" || feed?.error) return "no data arrives";
   if (vehicle.state === "offline") return "";
   if (!feed || !isCurrent(vehicle)) return "feed age unknown";
+  if (vehicle.source_silence_s !== undefined) return `feed idle, last data ${formatDuration(vehicle.source_silence_s)} ago`;
   return feed.age_ms === null ? "feed idle" : `feed ${formatDelay(feed.age_ms)} old`;
 }
 
@@ -83,19 +84,16 @@ function listSections(vehicle, nowMs) {
   const links = [hasCurrentLinks(vehicle) ? "Links" : "Links, last known", vehicle.links.map(describeLink)];
   const facts = [`Node ${vehicle.node_id}`, `Last heard ${formatTime(vehicle.packet_time_ms)}`];
   if (!report) return [links, ["Vehicle", [...facts, "Its agent sends no reports"]]];
-  const stalls = report.stalls.map(
-    (stall) => `${formatTime(reportMs - stall.age_ms)} for ${formatDelay(stall.duration_ms)}`,
-  );
   const expiryTime = formatTime(reportMs + report.certificate_expires_in_s * 1000);
   const expiry = hasReason(vehicle, "refused") ? "Certificate refused" : `Certificate valid until ${expiryTime}`;
   // A row that an earlier release has saved has no uptime.
   const start = report.uptime_ms === 0 ? "" : ` ${formatAge(reportMs - report.uptime_ms)}`;
+  const stalls = `Stalls: ${report.stall_count} since its agent started${start}`;
   const months = Object.entries(report.usage).reverse();
   return [
     links,
-    [`Stalls: ${report.stall_count} since its agent started${start}`, stalls],
     ...months.map(([month, usage]) => [`Data in ${month}`, Object.entries(usage).map(describeUsage)]),
-    ["Vehicle", [...facts, `Reported ${formatAge(reportMs)}`, expiry]],
+    ["Vehicle", [...facts, `Reported ${formatAge(reportMs)}`, stalls, expiry]],
   ];
 }
 
@@ -129,6 +127,15 @@ export function renderVehicle(vehicle, nowMs, isOpen) {
   );
   const sections = isOpen ? listSections(vehicle, nowMs).map(renderSection) : [];
   return [summary, createElement("div", "details", ...sections)];
+}
+
+// Links to the other nodes' pages, with the same search.
+export function renderNodeLinks(fleet, query) {
+  return (fleet?.nodes ?? []).filter((node) => node.page_address).map((node) => {
+    const link = createElement("a", "", `Node ${node.node_id}${node.site ? ` (${node.site})` : ""}`);
+    link.href = `http://${node.page_address}/?${query}`;
+    return link;
+  });
 }
 
 export function renderNode(node, fleet) {

@@ -50,7 +50,11 @@ pub fn format_vehicles(vehicles: &[VehicleStatus]) -> String {
         vec![
             vehicle.name.clone(),
             format!("{} {} s", vehicle.state, vehicle.state_duration_s),
-            (vehicle.get_feed_age_ms()).map_or("-".into(), |age_ms| format!("{age_ms} ms")),
+            match (vehicle.get_feed_age_ms(), vehicle.source_silence_s) {
+                (Some(age_ms), _) => format!("{age_ms} ms"),
+                (None, Some(silence_s)) => format!("idle {silence_s} s"),
+                (None, None) => "-".into(),
+            },
             service_state.map_or("-".into(), |state| state.to_string()),
             vehicle.node_id.to_string(),
             vehicle.stall_count.to_string(),

@@ -45,8 +45,8 @@ fn every_node_shows_each_vehicle_once_with_the_worst_feed_first() {
     }
     stop_node(&mut testbed.agents[5]);
     let expected: [&[&str]; 6] = [
-        &["ambulance-005", "stalled", "no data arrives", "no coverage"],
         &["ambulance-004", "late", "s old", "connector or service"],
+        &["ambulance-005", "stalled", "no data arrives", "no coverage"],
         &[
             "ambulance-003",
             "degraded",

@@ -1,0 +1,150 @@
+//! Copies the event history between nodes, on the second stream of a connection that polls a peer.
+//!
+//! Invariant: a node receives each record once. It follows the present log of each peer, and asks one
+//! peer at a time for the logs of processes that it does not reach.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use trenza::Connection;
+use trenza_events::{Batch, Cursors, History};
+use trenza_wire::protocol::{read_message, write_message};
+use trenza_wire::status::LogCursor;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A log whose node has not answered for this time is relayed. The first relay waits as long for the others.
+const FOLLOW_TIMEOUT: Duration = Duration::from_secs(2);
+const RELAY_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_RECORD_COUNT: usize = 2000;
+/// Holds that many records with the longest texts.
+const MAX_MESSAGE_LENGTH: u32 = 8 << 20;
+
+#[derive(Deserialize, Serialize)]
+struct Query {
+    /// A log that is not listed is read from its start.
+    cursors: Cursors,
+    /// Whether it is for all logs that the peer has, or only for its present one.
+    is_relay: bool,
+}
+
+#[derive(Deserialize, Serialize)]
+struct Answer {
+    /// The peer's present log.
+    log_id: i64,
+    batches: Vec<Batch>,
+    is_complete: bool,
+}
+
+pub struct Replication {
+    history: Arc<History>,
+    /// When each peer's present log was last read.
+    follow_times: Mutex<HashMap<i64, Instant>>,
+    relay_lock: tokio::sync::Mutex<()>,
+}
+
+impl Replication {
+    pub fn new(history: &Arc<History>) -> Self {
+        Self {
+            history: Arc::clone(history),
+            follow_times: Mutex::default(),
+            relay_lock: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub async fn answer_queries(&self, connection: &Connection) -> Result<Infallible> {
+        let (mut send, mut receive) = connection.accept_bi().await?;
+        loop {
+            let query: Query = read_message(&mut receive, MAX_MESSAGE_LENGTH).await?;
+            let own = self.history.get_log_end();
+            let ends = match query.is_relay {
+                true => self.history.read_log_cursors().await,
+                false => [(own.log_id, own.position)].into(),
+            };
+            let (mut batches, mut room) = (Vec::new(), MAX_RECORD_COUNT);
+            for (log_id, end_position) in ends {
+                let position = query.cursors.get(&log_id).copied().unwrap_or(0);
+                if position < end_position && room > 0 {
+                    let start = LogCursor { log_id, position };
+                    let batch = self.history.read_log(start, end_position, room).await;
+                    room -= batch.records.len();
+                    batches.push(batch);
+                }
+            }
+            let answer = Answer {
+                log_id: own.log_id,
+                batches,
+                is_complete: room > 0,
+            };
+            write_message(&mut send, &answer).await?;
+        }
+    }
+
+    /// A peer of a release without a history never answers, which costs nothing.
+    pub async fn follow_peer(&self, connection: &Connection) -> Result<Infallible> {
+        let (mut send, mut receive) = connection.open_bi().await?;
+        let mut cursors = self.history.read_log_cursors().await;
+        let (mut relay_time, mut is_relay, mut has_backlog) = (None, false, false);
+        loop {
+            let was_relay = is_relay;
+            // A long relay alternates with the present log.
+            let is_relay_due = !was_relay && relay_time.is_some_and(|time| Instant::now() >= time);
+            let relay_guard = is_relay_due
+                .then(|| self.relay_lock.try_lock().ok())
+                .flatten();
+            is_relay = relay_guard.is_some();
+            let query = Query {
+                cursors: if is_relay {
+                    self.list_relay_cursors().await
+                } else {
+                    cursors.clone()
+                },
+                is_relay,
+            };
+            write_message(&mut send, &query).await?;
+            let answer = read_message::<Answer>(&mut receive, MAX_MESSAGE_LENGTH).await?;
+            self.follow_times
+                .lock()
+                .unwrap()
+                .insert(answer.log_id, Instant::now());
+            for batch in answer.batches {
+                cursors.insert(batch.end.log_id, batch.end.position);
+                self.history.merge_batch(batch);
+            }
+            cursors.retain(|log_id, _| *log_id == answer.log_id);
+            relay_time = match relay_time {
+                None => Some(Instant::now() + FOLLOW_TIMEOUT),
+                Some(_) if is_relay && answer.is_complete => Some(Instant::now() + RELAY_INTERVAL),
+                time => time,
+            };
+            has_backlog = (is_relay && !answer.is_complete) || (was_relay && has_backlog);
+            // Waiting for the disk keeps a backlog from overflowing the buffer.
+            if !answer.is_complete {
+                self.history.flush().await;
+            }
+            drop(relay_guard);
+            if answer.is_complete && !is_relay && !has_backlog {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// This node's cursors, at the end of each log that needs no relay.
+    async fn list_relay_cursors(&self) -> Cursors {
+        let mut cursors = self.history.read_log_cursors().await;
+        let mut follow_times = self.follow_times.lock().unwrap();
+        follow_times.retain(|_, time| time.elapsed() < FOLLOW_TIMEOUT);
+        let own_id = self.history.get_log_end().log_id;
+        cursors.extend(
+            follow_times
+                .keys()
+                .chain([&own_id])
+                .map(|log_id| (*log_id, i64::MAX)),
+        );
+        cursors
+    }
+}
