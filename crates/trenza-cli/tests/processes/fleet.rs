@@ -1,5 +1,6 @@
 //! The vehicles' reports, and the view of the whole cluster that each gateway builds from them.
 
+mod alerts;
 mod browser;
 mod causes;
 mod degradation;

@@ -1,0 +1,76 @@
+# Prometheus alert rules. Scrape every gateway and connector, and list this file in rule_files.
+groups:
+  - name: trenza
+    rules:
+      - alert: TrenzaFeedInterrupted
+        expr: sum(trenza_feeds_interrupted) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} feeds are late or silent. See the fleet page, then trenza events."
+      - alert: TrenzaNodeUnreachable
+        expr: max(trenza_nodes_unreachable) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} gateways do not answer their peers."
+      - alert: TrenzaConnectorUnreachable
+        expr: trenza_connectors{state!="connected"} > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not reach {{ $value }} connectors."
+      - alert: TrenzaServiceFailing
+        expr: trenza_service_state{state=~"unhealthy|blocked|overloaded"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.service }} is {{ $labels.state }} at {{ $labels.instance }}."
+      - alert: TrenzaGatewayOverloaded
+        expr: rate(trenza_overload_packets_total[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded. Add a node."
+      - alert: TrenzaMessagesDropped
+        expr: increase(trenza_service_dropped_messages_total[10m]) > 0
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has dropped messages of {{ $labels.service }}. See its log."
+      - alert: TrenzaUploadStoreUnavailable
+        expr: trenza_upload_store_unavailable == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The store of {{ $labels.instance }} refuses uploads."
+      - alert: TrenzaSpoolFailing
+        expr: trenza_spool_failed_files > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot upload {{ $value }} files."
+      - alert: TrenzaSourcePortsLow
+        expr: trenza_service_udp_port_utilization > 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.service }} needs more source_addresses at {{ $labels.instance }}."
+      - alert: TrenzaEventStoreUnavailable
+        expr: trenza_event_store_unavailable == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps events only in memory."
+      - alert: TrenzaCertificateExpiring
+        expr: trenza_certificate_remaining_seconds < 30 * 86400 or trenza_certificate_expiring_peers > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or of one of its peers, expires soon."
+      - alert: TrenzaInternalErrors
+        expr: increase(trenza_internal_errors_total[10m]) > 0
+        for: 0s
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has closed a connection after an internal error."
