@@ -108,7 +108,8 @@ fn an_outage_is_one_stall_on_every_node_after_restarts_and_the_loss_of_its_gatew
     testbed.agents[0].kill();
     testbed.gateways[index].kill();
     std::fs::remove_dir_all(testbed.gateways[index].state_directory()).unwrap();
-    stop_node(&mut testbed.gateways[1 - index]);
+    sleep(Duration::from_secs(3));
+    testbed.gateways[1 - index].kill();
     testbed
         .gateways
         .iter_mut()
@@ -269,7 +270,9 @@ fn an_unusable_store_stops_neither_the_feed_nor_the_history() {
         std::fs::write(path, generate_bytes(20_000)).unwrap();
     }
     for node in [&mut testbed.agents[0], &mut testbed.gateways[0]] {
-        wait_for_status(node, "/event_store_error", Value::Null);
+        wait_until("no error", || {
+            get_status(node)["event_store_error"].is_null()
+        });
         node.kill();
         assert!(node.state_directory().join("events.corrupt").exists());
     }
@@ -348,7 +351,8 @@ fn a_forgotten_vehicle_stays_away_on_every_node_until_it_connects() {
     testbed.agents[0].kill();
     wait_for_state(&testbed.gateways, "stalled".into());
     // This node misses the command, and returns with the vehicle's row.
-    stop_node(&mut testbed.gateways[2]);
+    sleep(Duration::from_secs(2));
+    testbed.gateways[2].kill();
     run_successfully(&mut create_command(&testbed.gateways[0], NAME));
     testbed.gateways[0].start().unwrap();
     testbed.gateways[2].start().unwrap();
