@@ -25,7 +25,7 @@ fn set_clock(node: &Node, time: &str) {
     fs::rename(staged, node.config_path().with_extension("clock")).unwrap();
 }
 
-fn start_with_clock(node: &mut Node, role: &str, time: &str) {
+pub fn start_with_clock(node: &mut Node, role: &str, time: &str) {
     node.kill();
     set_clock(node, time);
     let mut command = node.create_command(role);

@@ -8,7 +8,7 @@ use trenza_wire::status::{FeedStatus, Resumption, Stall};
 
 const MAX_STALL_COUNT: usize = 5;
 /// The feed's age is the maximum of this period, so that a feed near the bound does not flap.
-const AGE_WINDOW: Duration = Duration::from_secs(3);
+pub const AGE_WINDOW: Duration = Duration::from_secs(3);
 /// A feed that has sent nothing for this time has no age.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A program whose feed a restart of the agent has interrupted sends again within this time.

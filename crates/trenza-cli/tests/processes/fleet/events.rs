@@ -6,6 +6,7 @@ use serde_json::json;
 
 use super::measured_feed::{MeasuredFeed, Route};
 use super::*;
+use crate::certificate_time::start_with_clock;
 
 pub const NAME: &str = "ambulance-001";
 /// A confirmation's delay and the sampling, with room for a loaded machine.
@@ -367,4 +368,36 @@ fn a_forgotten_vehicle_stays_away_on_every_node_until_it_connects() {
     );
     testbed.agents[0].start().unwrap();
     wait_for_state(&testbed.gateways, "healthy".into());
+}
+
+#[test]
+fn events_have_the_gateways_time_whatever_the_vehicles_clock_says() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let start_ms = read_time_ms();
+    // The first process reaches no gateway, and its successor has another wrong clock.
+    start_with_clock(&mut testbed.agents[0], "agent", "@1970-01-02 00:00:00");
+    wait_for_event(&testbed.agents[0], json!({"time_unverified": true}));
+    sleep(Duration::from_secs(3));
+    testbed.gateways[0].start().unwrap();
+    testbed.agents[0].kill();
+    start_with_clock(&mut testbed.agents[0], "agent", "+40d");
+    for node in [&testbed.gateways[0], &testbed.agents[0]] {
+        wait_for_event(
+            node,
+            json!({"type": "link", "state": "healthy", "time_unverified": null}),
+        );
+        let events = list_events(node, &[]);
+        assert_eq!(
+            select_events(&events, &json!({"state": "started"})).len(),
+            2,
+            "{events:#?}"
+        );
+        let range = start_ms - TOLERANCE_MS..read_time_ms() + TOLERANCE_MS;
+        assert!(
+            events
+                .iter()
+                .all(|event| range.contains(&event["time_ms"].as_i64().unwrap())),
+            "{events:#?}"
+        );
+    }
 }
