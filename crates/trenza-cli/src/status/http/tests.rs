@@ -148,12 +148,13 @@ fn series_count_does_not_grow_with_the_fleet() {
 }
 
 #[test]
-fn the_longest_stall_comes_before_more_frequent_ones() {
-    let mut vehicles = [(1, 5), (60, 1)].map(|(state_duration_s, stall_count)| VehicleStatus {
+fn the_newest_silence_comes_before_more_frequent_ones() {
+    let mut vehicles = [(60, 5), (1, 1)].map(|(state_duration_s, stall_count)| VehicleStatus {
+        state_time_ms: 100_000 - 1000 * state_duration_s as i64,
         state_duration_s,
         stall_count,
         ..create_vehicle(1234)
     });
     sort_worst_first(&mut vehicles);
-    assert_eq!(vehicles[0].state_duration_s, 60);
+    assert_eq!(vehicles[0].state_duration_s, 1);
 }
