@@ -180,7 +180,7 @@ fn list_reported_stalls(status: &VehicleStatus) -> Vec<Event> {
 }
 
 /// The stall that `status` shows now. Its agent may be unable to report it.
-fn find_present_stall(now_ms: i64, status: &VehicleStatus) -> Option<Event> {
+fn find_present_stall(now_ms: i64, status: &VehicleStatus, events: &[Event]) -> Option<Event> {
     if !status.has_interrupted_feed() {
         return None;
     }
@@ -192,6 +192,21 @@ fn find_present_stall(now_ms: i64, status: &VehicleStatus) -> Option<Event> {
         .or(status.feed_time_ms)
         .or(last_time_ms))
     .unwrap_or(status.state_time_ms);
+    // The latest report may still show a stall whose end the agent has sent since.
+    let has_ended = |event: &Event| event.get_stall().is_some_and(|stall| stall.has_ended);
+    let stalls = events.iter().filter(|event| event.get_stall().is_some());
+    let time_ms = match stalls
+        .clone()
+        .any(|event| has_ended(event) && event.get_end_ms() >= time_ms)
+    {
+        true => (stalls
+            .map(Event::get_end_ms)
+            .chain(status.evidence_time_ms)
+            .max()?)
+        .saturating_add(1)
+        .min(now_ms),
+        false => time_ms,
+    };
     let stall = StallEvent {
         duration_ms: now_ms.abs_diff(time_ms),
         detail: status.reasons.first().cloned(),
@@ -224,8 +239,8 @@ impl Fleet {
             ClusterView::new(self.node_id, nodes, false),
         );
         let status = row.map(|row| compute_current_status(now_ms, &row, &view));
-        list.events
-            .extend(status.and_then(|status| find_present_stall(now_ms, &status)));
+        let stall = status.and_then(|status| find_present_stall(now_ms, &status, &list.events));
+        list.events.extend(stall);
         Ok(list)
     }
 }
