@@ -37,6 +37,12 @@ timeout truncated 4 of 12 responses instead of 6 (one run each, 650 ms, 500 kbit
 
 The filter starts 750 ms after the FIN, so a message that leaves within a satellite's RTT costs no system call for it.
 
+## A window update looked like a SYN
+
+Any segment in those 750 ms put a later abort in doubt. The socket's count of drops failed to separate them, since it includes an ACK after a FIN. TCP answers a SYN and no ACK,
+and only that answer draws the reset, so the relay now rules out as many segments as went unanswered.
+A repeated FIN still leaves the same counts as a SYN. A filter from the FIN on was not built: it has to drop either the SYN of a client with a fixed port, which then waits 1 s for every message, or the ACKs of every response.
+
 ## False clean ends in a rolling upgrade
 
 A checker, written by a model, reported ten ends of file without a shutdown. It excuses one only if the same program's write fails within 0.1 s, and those runs lagged by up to 1.7 s.

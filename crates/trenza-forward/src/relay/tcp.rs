@@ -237,6 +237,7 @@ async fn copy_to_stream(socket: &ProgramSocket, send: &mut impl ByteSender) -> R
 
 /// Waits until the stream's peer has all that was read, and the FIN. Without one, it never succeeds.
 async fn deliver_end(socket: &ProgramSocket, send: &mut impl ByteSender) -> Result<()> {
+    socket.acknowledge_fin();
     socket.check_for_reset();
     socket.wait_until(|each| each.outbound.may_forward()).await;
     let has_fin = socket.inspect(|each| each.outbound.state() == State::Open) || socket.has_fin();

@@ -32,6 +32,15 @@ fn enable_frequent_keepalive(client: &TcpStream) {
 }
 
 fn assert_only_retry_arrives(has_keepalive: bool, wait_for_abort: impl Fn(&TcpStream)) {
+    assert_only_retry_arrives_after(&[], has_keepalive, wait_for_abort);
+}
+
+/// The client's socket has the service's `greeting` before the outage.
+fn assert_only_retry_arrives_after(
+    greeting: &[u8],
+    has_keepalive: bool,
+    wait_for_abort: impl Fn(&TcpStream),
+) {
     for has_connector in [false, true] {
         let mut testbed = start_testbed(has_connector);
         let open = testbed.connect(0, Service::Records).unwrap();
@@ -39,7 +48,16 @@ fn assert_only_retry_arrives(has_keepalive: bool, wait_for_abort: impl Fn(&TcpSt
         // No other test takes a port of this address.
         let mut client = connect_from(SocketAddr::from(([127, 8, 0, 2], 0)), forward);
         let source = client.local_addr().unwrap();
-        let server = testbed.accept(Service::Records).unwrap();
+        let mut server = testbed.accept(Service::Records).unwrap();
+        if !greeting.is_empty() {
+            server.write_all(greeting).unwrap();
+            let mut buffer = vec![0; greeting.len()];
+            wait_until("the greeting", || {
+                client
+                    .peek(&mut buffer)
+                    .is_ok_and(|length| length == greeting.len())
+            });
+        }
         set_outages(&mut testbed, &[0], &Direction::BOTH);
         write_request(&client);
         if has_keepalive {
@@ -101,6 +119,19 @@ fn only_the_retry_arrives_directly_after_a_later_keepalive_probe() {
 #[test]
 fn only_the_retry_arrives_directly_after_the_shutdown() {
     assert_only_retry_arrives(false, |_| sleep(Duration::from_millis(300)));
+}
+
+/// The client's read draws a window update, which precedes the relay's filter.
+#[test]
+fn only_the_retry_arrives_after_a_window_update() {
+    let greeting = generate_bytes(90_000);
+    assert_only_retry_arrives_after(&greeting, false, |mut client| {
+        sleep(Duration::from_millis(300));
+        let sent_count = count_segments(client)[1];
+        client.read_exact(&mut greeting.clone()).unwrap();
+        assert!(count_segments(client)[1] > sent_count, "no window update");
+        sleep(Duration::from_millis(900));
+    });
 }
 
 #[test]

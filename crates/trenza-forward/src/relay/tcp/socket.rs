@@ -201,13 +201,17 @@ impl ProgramSocket {
             let _ = self.stream.ready(Interest::PRIORITY).await;
             // A delayed ACK would make the client repeat its FIN, which counts like a SYN.
             let _ = SockRef::from(&self.stream).set_tcp_quickack(true);
+            if let Some(info) = self.read_info() {
+                self.update(|each| {
+                    each.syn_counter
+                        .handle_fin(info.tcpi_segs_in, count_sent_acks(&info))
+                });
+            }
             let mut delay = STALL_DELAY;
             // The kernel has no event for a segment without data.
             while let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
-                self.update(|each| {
-                    let count = each.syn_counter.count_possible_syns(info.tcpi_segs_in);
-                    each.outbound.handle_segment_count(Instant::now(), count);
-                });
+                let count = self.count_possible_syns(&info, 0);
+                self.update(|each| each.outbound.handle_segment_count(Instant::now(), count));
                 if self.inspect(|each| each.outbound.is_delivered()) {
                     break;
                 }
@@ -225,6 +229,27 @@ impl ProgramSocket {
         }
         let _ = self.stream.ready(Interest::ERROR).await;
         self.record_reset();
+    }
+
+    /// The relay has read the end. Only then does Linux send a delayed ACK on demand, which must not
+    /// count as the answer to a later segment.
+    pub(super) fn acknowledge_fin(&self) {
+        if self.role == Role::Client {
+            let _ = SockRef::from(&self.stream).set_tcp_quickack(true);
+            if let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
+                self.count_possible_syns(&info, 0);
+            }
+        }
+    }
+
+    /// `info` counts `reset_count` resets among the received segments.
+    fn count_possible_syns(&self, info: &libc::tcp_info, reset_count: u32) -> u32 {
+        let received_count = info.tcpi_segs_in.wrapping_sub(reset_count);
+        self.update(|each| {
+            each.syn_counter
+                .handle_counts(received_count, count_sent_acks(info));
+            each.syn_counter.count_possible_syns(received_count)
+        })
     }
 
     /// `info` precedes any reset.
@@ -292,11 +317,7 @@ impl ProgramSocket {
             // The kernel's times of arrival include a pause of this process.
             data_age: Duration::from_millis(info.tcpi_last_data_recv.into()),
             ack_age: Duration::from_millis(info.tcpi_last_ack_recv.into()),
-            segment_count: self
-                .inspect(|each| {
-                    (each.syn_counter).count_possible_syns(info.tcpi_segs_in.wrapping_sub(1))
-                })
-                .wrapping_add(1),
+            segment_count: self.count_possible_syns(&info, 1).wrapping_add(1),
         });
         self.update(|each| {
             each.outbound.handle_reset(Instant::now(), &reset);
@@ -417,6 +438,10 @@ impl ProgramSocket {
     fn read_info(&self) -> Option<libc::tcp_info> {
         read_tcp_info(self.as_raw_fd()).ok()
     }
+}
+
+fn count_sent_acks(info: &libc::tcp_info) -> u32 {
+    info.tcpi_segs_out.wrapping_sub(info.tcpi_data_segs_out)
 }
 
 impl AsRawFd for ProgramSocket {

@@ -2,7 +2,8 @@
 //!
 //! The kernel has one count for a SYN, a keepalive probe and an ACK. Invariant: while a complete
 //! message is stalled, its socket admits either SYNs or the other segments, and the filter changes
-//! when the blocked kind has arrived. The count thus has every SYN that can have drawn a reset.
+//! when the blocked kind has arrived. Before that, a segment that TCP has not answered drew no reset.
+//! The count thus has every SYN that can have drawn a reset.
 
 use trenza_linux::segment_filter::BlockedSegments;
 
@@ -15,6 +16,8 @@ pub struct SegmentCounts {
 
 #[derive(Default)]
 pub struct SynCounter {
+    /// The received segments and the sent ACKs at the client's FIN, until the socket has a filter.
+    initial_counts: Option<[u32; 2]>,
     /// The socket's filter, and the counts at its latest check.
     filter: Option<(BlockedSegments, SegmentCounts)>,
     /// The received segments that are known to be no SYN.
@@ -30,6 +33,27 @@ impl SynCounter {
             _ => received_count,
         };
         count.wrapping_sub(self.excluded_count)
+    }
+
+    /// The client's FIN has arrived. See [`handle_counts`](Self::handle_counts).
+    pub fn handle_fin(&mut self, received_count: u32, ack_count: u32) {
+        if self.filter.is_none() && !self.is_finished {
+            self.initial_counts
+                .get_or_insert([received_count, ack_count]);
+        }
+    }
+
+    /// Rules out the client's ACKs and window updates that precede the filter. `received_count`
+    /// includes no reset, and `ack_count` is that of the sent segments without data.
+    pub fn handle_counts(&mut self, received_count: u32, ack_count: u32) {
+        if let Some([initial_received_count, initial_ack_count]) = &mut self.initial_counts {
+            let count = received_count.wrapping_sub(*initial_received_count);
+            if count == 0 {
+                *initial_ack_count = ack_count;
+            }
+            let answer_count = ack_count.wrapping_sub(*initial_ack_count);
+            self.excluded_count = (count.wrapping_sub(answer_count) as i32).max(0) as u32;
+        }
     }
 
     /// Returns the filter that the socket needs instead of its present one. `counts` precede any
@@ -63,7 +87,7 @@ impl SynCounter {
 
     /// The socket has the filter `blocked`, and `counts` were read after that change.
     pub fn handle_filter(&mut self, blocked: BlockedSegments, counts: SegmentCounts) {
-        self.filter = Some((blocked, counts));
+        (self.initial_counts, self.filter) = (None, Some((blocked, counts)));
     }
 
     /// No message waits any more. Returns whether the socket has a filter to remove.
