@@ -22,7 +22,7 @@ Above 17,000 owned ports, where the share needs exact counts, it was 1.4 to 1.9 
 
 A released and a new gateway on one address, an upgrade after a crash, and a rollback gave 560 flows 560 different ports out of 1,000.
 
-**Limits.** A datagram that is over an hour late has the addresses of a reply to the port's next flow. A reboot without a writable state directory leaves nothing to tell used ports from unused ones.
+**Limits.** A datagram that is over an hour late has the addresses of a reply to the port's next flow.
 
 ## Replies from another port
 
@@ -35,4 +35,18 @@ and each send names the destination. A send and a receive on loopback took 4.21 
 
 A reboot lost every owner that a full disk had not saved. Refusing flows without a record would make feeds depend on a disk, and ports chosen by a hash of the vehicle's name leave a busy vehicle too few.
 An empty file needs no block, so its name now records each quarter of a pool that is in use; a process prefers one quarter, so three stay free after the reboot.
-The first version marked only the ephemeral range at the start, and a kill preceded its pass in 7 of 17 loaded runs. It now marks the whole quarter, and a claim creates its marker itself once saves fail. A read-only disk is still an expected failure.
+The first version marked only the ephemeral range at the start, and a kill preceded its pass in 7 of 17 loaded runs. It now marks the whole quarter, and a claim creates its marker itself once saves fail.
+
+## A read-only state directory
+
+The markers needed an inode. They are replaced by one rule: a flow gets an ephemeral port only if the disk records it.
+The first version treated a sync of over 1 s as a failure. On a busy disk, 7 of 46 tests then lost replies or missed deadlines, so a slow sync now delays a flow by 100 ms and no more.
+Two boots without a writable disk start from the same state, so no choice of ports can keep them apart.
+
+| Option for a flow without a record | Result |
+| --- | --- |
+| Refuse it | Not built: a feed would depend on the disk |
+| A keyed function of the vehicle's name | Not built: 2,400 names collide about 100 times in 28,232 ports |
+| Reserve a quarter at the start | Not built: a disk that is read-only at the start records no reservation, and a later boot cannot know of that one |
+| Ports that recorded flows never use, with no replies for the first hour | Kept. The feed's direction is unaffected, and a node that has run for an hour loses nothing |
+| A random source address | Kept for services in 127.0.0.0/8, the only network that every host owns. Two processes draw the same one once in 8 million times |

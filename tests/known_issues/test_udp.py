@@ -1,11 +1,12 @@
-"""Open bugs and regression checks of UDP forwards."""
+"""Regression checks of UDP forwards."""
 
 import pytest
-from entries import create_check, create_regression, run_entry
+from entries import create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("udp.check_udp_ports_after_reboot_with_read_only_state", "a read-only disk records no owner"),
+    create_regression("udp.check_udp_ports_after_reboot_with_read_only_state"),
+    create_regression("udp.check_udp_replies_of_local_service_with_read_only_state"),
     create_regression("udp.check_udp_ports_after_reboot_without_records"),
     create_regression("forwarding.check_pause_during_udp_open"),
     create_regression("udp.check_udp_burst_after_thousands_of_flows"),

@@ -53,7 +53,8 @@ def check_udp_burst_after_thousands_of_flows(has_trigger: bool) -> None:
     assert count == 800, f"{800 - count} of 800 requests were lost"
 
 
-def set_port_range(first_port: int, count: int) -> None:
+def set_port_range(first_port: int, count: int, reserved_ports: str = "") -> None:
+    Path("/proc/sys/net/ipv4/ip_local_reserved_ports").write_text(f"{reserved_ports}\n")
     Path("/proc/sys/net/ipv4/ip_local_port_range").write_text(
         f"{first_port} {first_port + count - 1}"
     )
@@ -86,14 +87,18 @@ class SmallPool:
             gateway.config["node_id"] = 4 * gateway.index
 
     def open_flows(
-        self, vehicle_index: int, gateway_index: int, count: int
+        self,
+        vehicle_index: int,
+        gateway_index: int,
+        count: int,
+        reserved_ports: str = "",
     ) -> set[Address]:
         """Starts the vehicle, and returns the source addresses of those of its flows that arrive."""
         agent = self.agents[vehicle_index]
         agent.config["gateways"] = [self.gateways[gateway_index].config["listen"]]
         agent.start_process()
         require_condition(agent.is_connected, f"connection of {agent.name}")
-        set_port_range(20_000, self.port_count)
+        set_port_range(20_000, self.port_count, reserved_ports)
         for source in self.sources:
             source.close()
         self.sources = send_requests(agent, count)
@@ -273,32 +278,73 @@ def check_udp_late_datagram_of_another_service(has_trigger: bool) -> None:
 def check_udp_ports_after_reboot_without_records(
     has_trigger: bool, is_read_only: bool = False
 ) -> None:
-    """Ports stay their vehicle's across a reboot, although the state directory was full."""
+    """No datagram for a vehicle of an earlier boot reaches another, although the state directory was full."""
     pool = SmallPool(4)
+    gateway = pool.gateways[0]
     run_shell("mkdir gateway-0.state; mount -t tmpfs -o size=1m disk gateway-0.state")
-    pool.gateways[0].start_process()
-    pool.gateways[0].stop_process()
+    gateway.start_process()
+    gateway.stop_process()
     if has_trigger:
         Path("gateway-0.state/udp-ports").unlink(missing_ok=True)
         with contextlib.suppress(OSError):
             Path("gateway-0.state/filler").write_bytes(bytes(2 << 20))
-    pool.gateways[0].start_process()
-    if has_trigger and is_read_only:
-        run_shell("chattr +i gateway-0.state")
-    addresses = pool.open_flows(0, 0, 4)
-    if len(addresses) != 4:
-        raise SetupError("the first vehicle's flows have not reached the service")
-    if not has_trigger:
-        pool.wait_for_records(0, addresses)
-    pool.gateways[0].stop_process()
-    pool.stop_vehicle(0, signal.SIGKILL)
-    if is_read_only:
-        run_shell("chattr -i gateway-0.state")
-    simulate_reboot()
-    pool.gateways[0].start_process()
-    assert not pool.open_flows(1, 0, 4), "another vehicle got a port after the reboot"
+    addresses: set[Address] = set()
+    # The disk fails in two successive boots, and works in the third.
+    for index, has_failed in enumerate([has_trigger, has_trigger, False]):
+        if not has_failed:
+            Path("gateway-0.state/filler").unlink(missing_ok=True)
+        gateway.start_process()
+        if has_failed and is_read_only:
+            run_shell("chattr +i gateway-0.state")
+        # Only four further ports remain, so that flows without a record get the same ones.
+        new_addresses = pool.open_flows(
+            min(index, 1), 0, 4, "10000-19999,20004-60999,61004-65535"
+        )
+        assert len(new_addresses) == (4 if has_trigger or index == 0 else 0), (
+            index,
+            new_addresses,
+        )
+        for address in addresses:
+            pool.testbed.listeners[SERVICE].sendto(b"for the first vehicle", address)
+        assert not select.select(pool.sources, [], [], 3)[0], (
+            "the second vehicle got a datagram for the first"
+        )
+        if has_failed and index == 1:
+            assert new_addresses == addresses, (new_addresses, addresses)
+            assert "dropped a reply" in list_warnings(gateway)
+        addresses = addresses or new_addresses
+        gateway.stop_process()
+        pool.stop_vehicle(min(index, 1), signal.SIGKILL)
+        if is_read_only:
+            run_shell("chattr -i gateway-0.state")
+        simulate_reboot()
 
 
 def check_udp_ports_after_reboot_with_read_only_state(has_trigger: bool) -> None:
     """Likewise if the state directory became read-only."""
     check_udp_ports_after_reboot_without_records(has_trigger, is_read_only=True)
+
+
+def check_udp_replies_of_local_service_with_read_only_state(has_trigger: bool) -> None:
+    """Without a disk, the replies of a service on the node's host arrive, at a new address in each boot."""
+    testbed = Testbed([SERVICE])
+    agent, addresses = testbed.start_agent(), set()
+    for _ in range(2):
+        if has_trigger:
+            run_shell("chattr +i gateway-0.state")
+        try:
+            [source] = send_requests(agent, 1)
+            [address] = receive_requests(testbed, 1, 30)
+        finally:
+            run_shell("chattr -i gateway-0.state")
+        testbed.listeners[SERVICE].sendto(b"reply", address)
+        assert select.select([source], [], [], 20)[0], "no reply has arrived"
+        source.close()
+        addresses.add(address[0])
+        agent.stop_process()
+        testbed.gateways[0].stop_process()
+        simulate_reboot()
+        testbed.gateways[0].start_process()
+        agent.start_process()
+        require_condition(agent.is_connected, "connection of the agent")
+    assert len(addresses) == (2 if has_trigger else 1), addresses

@@ -26,7 +26,7 @@ use self::dispatcher::Dispatcher;
 pub use self::dispatcher::WindowSlot;
 use self::host_probes::HostProbes;
 use self::sources::Sources;
-pub use self::sources::{bind_source, list_ephemeral_ports};
+pub use self::sources::{bind_source, list_ephemeral_ports, list_spare_ports};
 use super::udp::ports::UdpSource;
 pub use super::udp::ports::{PortLease, UdpSources};
 

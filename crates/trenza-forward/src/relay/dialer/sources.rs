@@ -4,7 +4,7 @@
 //! default 28,232, and a closed connection keeps its port for 60 s. A node needs several times that.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::sync::atomic::AtomicUsize;
@@ -30,6 +30,8 @@ const FIRST_SPARE_PORT: u16 = 10_000;
 const MAX_SPARE_PORT_ATTEMPTS: usize = 1024;
 /// How often one connection lets the kernel choose another ephemeral port of a source address.
 const MAX_EPHEMERAL_PORT_ATTEMPTS: usize = 128;
+/// The text of over 2,700 reserved ranges. The kernel allocates this much for each read.
+const MAX_PORT_LIST_LENGTH: usize = 32 << 10;
 /// Linux's default for `ip_local_port_range`.
 const DEFAULT_PORT_RANGE: RangeInclusive<u16> = 32_768..=60_999;
 
@@ -45,6 +47,8 @@ pub struct Sources {
     pub refused_flows: FaultRecord,
     /// Datagrams that the service's host has sent to a flow from another port.
     pub foreign_replies: FaultRecord,
+    /// Datagrams for a port whose owner in an earlier boot is unknown.
+    pub withheld_replies: FaultRecord,
 }
 
 impl Sources {
@@ -57,6 +61,7 @@ impl Sources {
             udp: Arc::clone(udp),
             refused_flows: FaultRecord::default(),
             foreign_replies: FaultRecord::default(),
+            withheld_replies: FaultRecord::default(),
         }
     }
 
@@ -95,7 +100,11 @@ impl Sources {
             sources[..index + 2].rotate_right(1);
         }
         for source in sources {
-            match self.udp.open_source(vehicle_name, source, destination) {
+            let is_configured = self.configured_addresses.contains(&source);
+            match self
+                .udp
+                .open_source(vehicle_name, source, is_configured, destination)
+            {
                 Ok(source) => return Ok(source),
                 Err(PortError::Io(error)) => return Err(error),
                 Err(PortError::Shortage(PortShortage::PoolExhausted)) => {}
@@ -230,11 +239,15 @@ pub fn list_ephemeral_ports() -> Vec<u16> {
 }
 
 fn read_port_ranges(setting_name: &str) -> Option<Vec<RangeInclusive<u16>>> {
-    let text = std::fs::read_to_string(format!("/proc/sys/net/ipv4/{setting_name}")).ok()?;
+    let file = std::fs::File::open(format!("/proc/sys/net/ipv4/{setting_name}")).ok()?;
+    // The kernel returns a list only to the first read (`proc_do_large_bitmap`).
+    let mut reader = BufReader::with_capacity(MAX_PORT_LIST_LENGTH, file);
+    let text = str::from_utf8(reader.fill_buf().ok()?).ok()?;
     Some(text.split(',').filter_map(parse_port_range).collect())
 }
 
-fn list_spare_ports() -> Option<Vec<u16>> {
+/// The ports from [`FIRST_SPARE_PORT`] that are neither ephemeral nor reserved.
+pub fn list_spare_ports() -> Option<Vec<u16>> {
     let mut excluded = read_port_ranges("ip_local_port_range")?;
     excluded.extend(read_port_ranges("ip_local_reserved_ports")?);
     let is_spare = |port: &u16| !excluded.iter().any(|range| range.contains(port));

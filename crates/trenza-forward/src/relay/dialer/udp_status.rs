@@ -64,6 +64,17 @@ impl ServiceDialer {
         });
     }
 
+    /// Records a datagram from `service` that may be for another vehicle.
+    pub fn record_withheld_reply(&self, service: SocketAddr, counters: &TrafficCounters) {
+        counters.record_dropped_datagrams(1);
+        self.sources.withheld_replies.record_fault(|| {
+            format!(
+                "dropped a reply from {service}, which may be for a vehicle of the previous boot, \
+                 because state_directory could not record its flow's source port"
+            )
+        });
+    }
+
     pub fn get_udp_status(&self, service_port: u16) -> UdpStatus {
         let sources = &self.sources;
         let usage = sources.measure_udp_usage(service_port);
@@ -76,6 +87,7 @@ impl ServiceDialer {
         }
         warnings.extend(sources.refused_flows.get_warning());
         warnings.extend(sources.foreign_replies.get_warning());
+        warnings.extend(sources.withheld_replies.get_warning());
         UdpStatus {
             source_port_count: usage.port_count,
             owned_source_port_count: usage.owned_count,

@@ -3,44 +3,48 @@
 //! Invariant: a late datagram never reaches another vehicle, because a port belongs to the vehicle
 //! that used it. A flow is refused rather than given another vehicle's port. [`ownership`] has the
 //! rules, [`table`] shares them among the processes of a host, and [`recorder`] saves them.
+//!
+//! A flow uses an ephemeral port only if the disk has it or is syncing it, so that a reboot keeps the invariant.
+//! Without a disk, it takes one of the *unrecorded* ports, whose earlier owners nobody knows. Those
+//! accept no reply until their table has existed for the ownership time.
 
-mod markers;
 mod ownership;
 mod pool;
 mod recorder;
 mod records;
 mod table;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
+use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use tracing::warn;
 use trenza_linux::boot_id::read_boot_id;
 
-use self::markers::{Marker, check_for_space, list_markers};
 use self::ownership::Owner;
 pub use self::ownership::{PoolUsage, PortShortage};
-use self::pool::Pool;
 pub use self::pool::PortLease;
-use self::recorder::Recorder;
+use self::pool::{Pool, PortSet};
+use self::recorder::{Recorder, check_for_space};
 use self::records::RestoredPool;
 // For its fuzz target.
 pub use self::records::parse_records;
 use self::table::{Table, build_name_prefix, list_shared_pools};
-use super::create_socket;
-use crate::relay::dialer::list_ephemeral_ports;
+use crate::relay::dialer::{list_ephemeral_ports, list_spare_ports};
 use crate::relay::read_boot_time;
 
 const UNSHARED_WARNING: &str = "the owners of UDP source ports are not in /dev/shm, so each other \
     gateway or connector of this host needs its own source_addresses";
-/// A save that takes longer is reported in the status.
+/// A save that takes longer has failed.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
+/// No flow waits longer for a sync, which on a busy disk can take seconds.
+const MAX_SAVE_DELAY: Duration = Duration::from_millis(100);
 
 /// Identifies a pool of ports. A flow delivers only datagrams from its service's port, so the owners
 /// of one source port towards different service ports do not conflict.
@@ -80,10 +84,13 @@ pub struct UdpSources {
     table_name_prefix: String,
     partition: u16,
     pools: Mutex<HashMap<PoolKey, Arc<Pool>>>,
+    /// By service port. See [`Self::get_private_pool`].
+    private_pools: Mutex<HashMap<u16, Arc<Pool>>>,
     service_ports: Mutex<Vec<u16>>,
     /// Wakes the [`Recorder`].
     claims: mpsc::SyncSender<()>,
     save_state: Mutex<SaveState>,
+    save_state_change: Condvar,
 }
 
 #[derive(Default)]
@@ -92,8 +99,16 @@ struct SaveState {
     start_time: Option<Instant>,
     /// Why the latest save has failed.
     error: Option<String>,
-    /// The markers that claims have tried to create since the last successful save.
-    claimed_markers: HashSet<Marker>,
+    /// The flows that wait for a save.
+    waiter_count: usize,
+}
+
+impl SaveState {
+    fn find_failure(&self) -> Option<String> {
+        let is_overdue = (self.start_time).is_some_and(|time| time.elapsed() > SAVE_TIMEOUT);
+        let overdue = is_overdue.then(|| format!("a write has taken over {SAVE_TIMEOUT:?}"));
+        overdue.or(self.error.clone())
+    }
 }
 
 impl UdpSources {
@@ -106,6 +121,8 @@ impl UdpSources {
             table_name_prefix: build_name_prefix(),
             partition,
             pools: Mutex::default(),
+            private_pools: Mutex::default(),
+            save_state_change: Condvar::new(),
             service_ports: Mutex::default(),
             claims,
             save_state: Mutex::new(SaveState {
@@ -122,20 +139,12 @@ impl UdpSources {
             }
             Vec::new()
         });
-        let markers = list_markers(state_directory);
-        let unsaved_pools = markers
-            .iter()
-            .map(|marker| (marker.key, marker.build_pool(read_time_s())));
-        let saved_pools = parse_records(&content, &boot_id, read_time_s());
-        for (key, restored) in saved_pools.into_iter().chain(unsaved_pools) {
+        for (key, restored) in parse_records(&content, &boot_id, read_time_s()) {
             if let Err(error) = sources.restore_pool(key, restored) {
                 warn!(?key, %error, "cannot restore the owners of UDP source ports");
             }
         }
-        let (recorder, weak_sources) = (
-            Recorder::new(path, boot_id, markers),
-            Arc::downgrade(&sources),
-        );
+        let (recorder, weak_sources) = (Recorder::new(path, boot_id), Arc::downgrade(&sources));
         std::thread::spawn(move || recorder.run(&weak_sources, &claim_receiver));
         sources
     }
@@ -166,27 +175,43 @@ impl UdpSources {
         })
     }
 
-    /// Opens a socket for a flow to `destination`. For an unspecified `source_address`, the kernel chooses.
+    /// Opens a socket for a flow to `destination`. For an unspecified `source_address`, the kernel
+    /// chooses. Unless `is_configured` holds, another loopback address may replace it.
     pub fn open_source(
         &self,
         vehicle_name: &str,
         source_address: IpAddr,
+        is_configured: bool,
         mut destination: SocketAddr,
     ) -> Result<UdpSource, PortError> {
         // This keeps the scope of a link-local destination.
         let mut source = destination;
         source.set_ip(find_local_address(source_address, destination)?);
         let pool = self.open_pool(PoolKey::new(source.ip(), destination.port()))?;
-        let (mut socket, usable_ports) = (create_socket(source)?, self.list_usable_ports(pool.key));
         let vehicle = Owner::from_name(vehicle_name);
-        let port = pool.bind_socket(&mut socket, source, &usable_ports, vehicle)?;
-        self.mark_unsaved_port(&pool, &socket)?;
-        let _ = self.claims.try_send(());
+        let bind = |pool: &Arc<Pool>, source, set| {
+            pool.bind_socket(source, set, &self.list_ports(pool.key, set), vehicle)
+        };
+        let mut claim = bind(&pool, source, PortSet::Recorded)?;
+        if !self.wait_for_save(&claim.port) {
+            drop(claim);
+            claim = match source.is_ipv4() && destination.ip().is_loopback() && !is_configured {
+                true => {
+                    let pool = self.get_private_pool(destination.port());
+                    bind(
+                        &pool,
+                        (pool.key.source_address, 0).into(),
+                        PortSet::Recorded,
+                    )?
+                }
+                false => bind(&pool, source, PortSet::Unrecorded)?,
+            };
+        }
         // With port 0, Linux accepts every port of that host (`compute_score` in udp.c), so the flow
         // can report a reply from another port.
         destination.set_port(0);
-        socket.connect(&destination.into())?;
-        Ok(UdpSource { port, socket })
+        claim.socket.connect(&destination.into())?;
+        Ok(claim)
     }
 
     /// Continues the claim of a bound `socket` that the process's previous program has opened.
@@ -198,7 +223,14 @@ impl UdpSources {
     ) -> io::Result<UdpSource> {
         let source = socket.local_addr()?;
         let pool = self.open_pool(PoolKey::new(source.ip(), service_port))?;
-        let port = pool.record_claim(source.port(), Owner::from_name(vehicle_name), None)?;
+        let set = match self
+            .list_usable_ports(pool.key)
+            .binary_search(&source.port())
+        {
+            Ok(_) => PortSet::Recorded,
+            Err(_) => PortSet::Unrecorded,
+        };
+        let port = pool.record_claim(source.port(), set, Owner::from_name(vehicle_name), None)?;
         let _ = self.claims.try_send(());
         let socket = socket.into();
         Ok(UdpSource { port, socket })
@@ -222,36 +254,47 @@ impl UdpSources {
         if self.list_pools().iter().any(is_private) {
             warnings.push(UNSHARED_WARNING.to_owned());
         }
-        let state = self.save_state.lock().unwrap();
-        let is_overdue = (state.start_time).is_some_and(|time| time.elapsed() > SAVE_TIMEOUT);
-        let overdue = is_overdue.then(|| format!("a write has taken over {SAVE_TIMEOUT:?}"));
-        warnings.extend(overdue.or(state.error.clone()).map(|cause| {
-            format!("a reboot would lose the owners of UDP source ports: state_directory: {cause}")
+        warnings.extend(self.save_state.lock().unwrap().find_failure().map(|cause| {
+            format!("new UDP flows may get no reply in the first hour after a boot: state_directory: {cause}")
         }));
         warnings
     }
 
-    /// While saves fail, a marker precedes the first use of its quarter, since a crash can precede the
-    /// recorder's next pass. The disk has just answered, so this does not wait for one that hangs.
-    fn mark_unsaved_port(&self, pool: &Pool, socket: &Socket) -> io::Result<()> {
-        if self.save_state.lock().unwrap().error.is_some() {
-            let port = socket
-                .local_addr()?
-                .as_socket()
-                .map_or(0, |address| address.port());
-            let marker = Marker::for_port(pool.key, pool.table.read_or_create_id()?, port);
-            let is_new = self
-                .save_state
-                .lock()
-                .unwrap()
-                .claimed_markers
-                .insert(marker);
-            if is_new {
-                // The status already reports the failure of the disk.
-                let _ = marker.create_file(&self.state_directory);
-            }
+    /// Returns whether the disk has the claim of `port`, or is only slow. Most ports are saved in advance.
+    fn wait_for_save(&self, port: &PortLease) -> bool {
+        let _ = self.claims.try_send(());
+        if port.is_saved() {
+            return true;
         }
-        Ok(())
+        let mut state = self.save_state.lock().unwrap();
+        let timeout = MAX_SAVE_DELAY.saturating_sub(
+            state
+                .start_time
+                .map_or(Duration::ZERO, |time| time.elapsed()),
+        );
+        state.waiter_count += 1;
+        self.save_state_change.notify_all();
+        let is_pending = |state: &mut SaveState| state.error.is_none() && !port.is_saved();
+        let (mut state, _) = (self
+            .save_state_change
+            .wait_timeout_while(state, timeout, is_pending))
+        .unwrap();
+        state.waiter_count -= 1;
+        let has_failed = state.find_failure().is_some();
+        drop(state);
+        // On a busy host, the recorder may not have run yet.
+        port.is_saved() || (!has_failed && access(&self.state_directory, Access::WRITE_OK).is_ok())
+    }
+
+    /// The ports of a random address in 127.128.0.0/9, which needs no record because no earlier
+    /// process has had it.
+    fn get_private_pool(&self, service_port: u16) -> Arc<Pool> {
+        let mut pools = self.private_pools.lock().unwrap();
+        Arc::clone(pools.entry(service_port).or_insert_with(|| {
+            let address = Ipv4Addr::from_bits(rand::random_range(0x7f80_0001..0x7fff_ffff));
+            let key = PoolKey::new(address.into(), service_port);
+            Pool::new(key, Table::create_private(), self.partition)
+        }))
     }
 
     fn restore_pool(&self, key: PoolKey, restored: RestoredPool) -> io::Result<()> {
@@ -289,6 +332,7 @@ impl UdpSources {
                 Table::create_private()
             }
         };
+        table.read_or_create_start_time(read_time_s())?;
         let pool = Pool::new(key, table, self.partition);
         pools.insert(key, Arc::clone(&pool));
         Ok(pool)
@@ -312,7 +356,21 @@ impl UdpSources {
     }
 
     fn list_usable_ports(&self, key: PoolKey) -> Vec<u16> {
-        let mut ports = list_ephemeral_ports();
+        self.list_ports(key, PortSet::Recorded)
+    }
+
+    /// In ascending order. If the host has few spare ports, the highest ephemeral ones are unrecorded too.
+    fn list_ports(&self, key: PoolKey, set: PortSet) -> Vec<u16> {
+        let (mut ports, mut spare_ports) = (
+            list_ephemeral_ports(),
+            list_spare_ports().unwrap_or_default(),
+        );
+        let missing_count = (ports.len() / 4).saturating_sub(spare_ports.len());
+        spare_ports.extend(ports.drain(ports.len() - missing_count..));
+        if set == PortSet::Unrecorded {
+            spare_ports.sort_unstable();
+            ports = spare_ports;
+        }
         // The flows of a service that a reload has removed must still not send to themselves.
         for port in (self.service_ports.lock().unwrap().iter()).chain([&key.service_port]) {
             if let Ok(index) = ports.binary_search(port) {

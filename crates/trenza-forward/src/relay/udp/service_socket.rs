@@ -130,7 +130,10 @@ impl ServiceSocket {
                 Some((payload, _)) => {
                     let mut history = current.history.lock().unwrap();
                     (current.destinations).record_reply(Instant::now(), &mut history);
-                    return payload;
+                    if current.port.accepts_replies() {
+                        return payload;
+                    }
+                    self.dialer.record_withheld_reply(current.address, counters);
                 }
                 None => self.record_queued_errors(&current),
             }

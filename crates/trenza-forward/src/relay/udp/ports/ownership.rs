@@ -242,18 +242,13 @@ impl Allocator {
         claim.ok_or(PortShortage::PoolExhausted)
     }
 
-    /// The free ports that the next flows will get. Saved in advance, they cover the claims whose
-    /// own records a power loss destroys.
+    /// The free ports that the next flows will get. They are saved in advance, so that those flows
+    /// wait for no sync.
     pub fn list_next_ports(&self, pool: &PoolView) -> Vec<u16> {
         // Each reboot makes them ports of an unknown owner, so a series of reboots could use up the pool.
         let budget = (pool.entries.len() / 8).saturating_sub(pool.count_ports_of(Owner::UNKNOWN));
         let ports = (self.queue.iter().copied()).filter(|port| pool.is_port_free(*port));
         ports.take(budget.min(NEXT_PORT_COUNT)).collect()
-    }
-
-    /// Like [`Self::list_next_ports`], without its budget.
-    pub fn list_queued_ports(&self) -> Vec<u16> {
-        self.queue.iter().copied().take(NEXT_PORT_COUNT).collect()
     }
 
     fn drain_queue<T>(

@@ -3,30 +3,42 @@
 //! Invariant: a claim checks the port's entry again once its socket is bound, so no decision on an
 //! outdated view of the table takes effect.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use socket2::Socket;
 
-use super::ownership::{Allocator, Entry, Owner, PoolView};
+use super::ownership::{Allocator, Entry, OWNERSHIP_TIME_S, Owner, PoolView};
 use super::table::Table;
-use super::{PoolKey, PortError, read_time_s};
+use super::{PoolKey, PortError, UdpSource, read_time_s};
 use crate::relay::dialer::bind_source;
 use crate::relay::udp::create_socket;
 
 /// How often a new flow looks for the ports of crashed processes.
 const SWEEP_INTERVAL_S: u64 = 60;
 
+/// The two disjoint parts of a pool.
+#[derive(Clone, Copy, PartialEq)]
+pub enum PortSet {
+    Recorded,
+    Unrecorded,
+}
+
 pub struct Pool {
     pub key: PoolKey,
     pub table: Table,
     /// Locked during a whole claim, so that concurrent flows cannot exceed a vehicle's share.
     state: Mutex<State>,
+    /// The ports that a reboot would keep for an owner, or from every vehicle, whatever becomes of
+    /// a running save.
+    saved_owners: Mutex<HashMap<u16, Owner>>,
 }
 
 struct State {
-    allocator: Allocator,
+    /// By [`PortSet`].
+    allocators: [Allocator; 2],
     next_sweep_time_s: u64,
 }
 
@@ -35,6 +47,8 @@ pub struct PortLease {
     pool: Arc<Pool>,
     port: u16,
     owner: Owner,
+    /// Until then, a datagram may be for the port's owner in an earlier boot.
+    reply_time_s: u64,
     /// The entry before the claim, for as long as the service cannot know the flow.
     previous_entry: Option<Entry>,
 }
@@ -42,20 +56,26 @@ pub struct PortLease {
 impl Pool {
     pub fn new(key: PoolKey, table: Table, partition: u16) -> Arc<Self> {
         let state = Mutex::new(State {
-            allocator: Allocator::new(partition),
+            allocators: [(); 2].map(|()| Allocator::new(partition)),
             next_sweep_time_s: 0,
         });
-        Arc::new(Self { key, table, state })
+        Arc::new(Self {
+            key,
+            table,
+            state,
+            saved_owners: Mutex::default(),
+        })
     }
 
-    /// Binds `socket` to `source` with one of the ascending `usable_ports`.
+    /// Binds a socket to `source` with one of the ascending `usable_ports` of `set`.
     pub fn bind_socket(
         self: &Arc<Self>,
-        socket: &mut Socket,
         mut source: SocketAddr,
+        set: PortSet,
         usable_ports: &[u16],
         vehicle: Owner,
-    ) -> Result<PortLease, PortError> {
+    ) -> Result<UdpSource, PortError> {
+        let mut socket = create_socket(source)?;
         let mut state = self.state.lock().unwrap();
         if read_time_s() >= state.next_sweep_time_s {
             self.release_orphans(source)?;
@@ -64,9 +84,12 @@ impl Pool {
         let view = self.read_view(usable_ports)?;
         let claim_port = |port| {
             source.set_port(port);
-            self.claim_port(socket, source, vehicle).transpose()
+            self.claim_port(&mut socket, source, set, vehicle)
+                .transpose()
         };
-        Ok((state.allocator).allocate_port(&view, vehicle, &mut rand::rng(), claim_port)??)
+        let allocator = &mut state.allocators[set as usize];
+        let port = allocator.allocate_port(&view, vehicle, &mut rand::rng(), claim_port)??;
+        Ok(UdpSource { port, socket })
     }
 
     /// Starts the ownership time of each open port that no socket has. Its process has ended,
@@ -97,21 +120,39 @@ impl Pool {
         Ok(PoolView { now_s, entries })
     }
 
-    /// See [`Allocator::list_next_ports`].
-    pub fn list_next_ports(&self, usable_ports: &[u16]) -> io::Result<Vec<u16>> {
+    /// Returns what the next save has to record: the owned ports, and those that flows will get next.
+    pub fn begin_save(&self, usable_ports: &[u16]) -> io::Result<HashMap<u16, Entry>> {
+        // A claim is thus either in the result, or checked against what this save leaves.
+        let mut saved_owners = self.saved_owners.lock().unwrap();
         let view = self.read_view(usable_ports)?;
-        Ok(self.state.lock().unwrap().allocator.list_next_ports(&view))
+        // In this order, a port that is claimed meanwhile is in at least one of the two lists.
+        let next_ports = self.state.lock().unwrap().allocators[PortSet::Recorded as usize]
+            .list_next_ports(&view);
+        let next = (next_ports.into_iter()).map(|port| (port, Entry::new_open(Owner::UNKNOWN)));
+        let mut owned = self.table.read_entries(0..=u16::MAX)?;
+        owned.retain(|(_, entry)| !entry.is_free(view.now_s));
+        let entries = HashMap::from_iter(next.chain(owned));
+        saved_owners.retain(|port, owner| {
+            let next_owner = entries.get(port).map(|entry: &Entry| entry.owner);
+            if *owner == Owner::UNKNOWN {
+                *owner = next_owner.unwrap_or(*owner);
+            }
+            next_owner == Some(*owner) || next_owner == Some(Owner::UNKNOWN)
+        });
+        Ok(entries)
     }
 
-    /// See [`Allocator::list_queued_ports`].
-    pub fn list_queued_ports(&self) -> Vec<u16> {
-        self.state.lock().unwrap().allocator.list_queued_ports()
+    /// The disk has the `entries` of the latest [`begin_save`](Self::begin_save).
+    pub fn finish_save(&self, entries: &HashMap<u16, Entry>) {
+        *self.saved_owners.lock().unwrap() =
+            (entries.iter().map(|(port, entry)| (*port, entry.owner))).collect();
     }
 
     fn claim_port(
         self: &Arc<Self>,
         socket: &mut Socket,
         source: SocketAddr,
+        set: PortSet,
         owner: Owner,
     ) -> io::Result<Option<PortLease>> {
         if !bind_source(socket, source)? {
@@ -123,18 +164,26 @@ impl Pool {
             *socket = create_socket(source)?;
             return Ok(None);
         }
-        self.record_claim(port, owner, Some(entry)).map(Some)
+        self.record_claim(port, set, owner, Some(entry)).map(Some)
     }
 
     /// The caller's socket is bound to `port`.
     pub fn record_claim(
         self: &Arc<Self>,
         port: u16,
+        set: PortSet,
         owner: Owner,
         previous_entry: Option<Entry>,
     ) -> io::Result<PortLease> {
+        let reply_time_s = match set {
+            PortSet::Recorded => 0,
+            PortSet::Unrecorded => {
+                self.table.read_or_create_start_time(read_time_s())? + OWNERSHIP_TIME_S
+            }
+        };
         self.table.write_entry(port, Entry::new_open(owner))?;
         Ok(PortLease {
+            reply_time_s,
             pool: Arc::clone(self),
             port,
             owner,
@@ -144,6 +193,18 @@ impl Pool {
 }
 
 impl PortLease {
+    /// Whether no other vehicle would get the port after a reboot.
+    pub fn is_saved(&self) -> bool {
+        let saved_owners = self.pool.saved_owners.lock().unwrap();
+        (saved_owners.get(&self.port))
+            .is_some_and(|owner| [self.owner, Owner::UNKNOWN].contains(owner))
+    }
+
+    /// Whether a datagram for the port is certain to be for this vehicle.
+    pub fn accepts_replies(&self) -> bool {
+        self.reply_time_s == 0 || read_time_s() >= self.reply_time_s
+    }
+
     /// The service may have received a datagram from the port, so the vehicle keeps it.
     pub fn record_activity(&mut self) {
         self.previous_entry = None;

@@ -1,12 +1,11 @@
-//! Copies the host's tables to the state directory, for a reboot. No flow waits for it.
+//! Copies the host's tables to the state directory, for a reboot.
 //!
-//! Invariant: after each pass, the file has every owned port of this process's services, whichever
-//! process of the host has claimed it, and the ports that this process will take next. If that
-//! fails, [`markers`](super::markers) cover them.
+//! Invariant: after each successful pass, the file has every owned port of this process's services,
+//! whichever process of the host has claimed it, and the ports that this process will take next.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Weak;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
@@ -14,15 +13,14 @@ use std::time::{Duration, Instant};
 use tracing::warn;
 use trenza_linux::state_file::replace_file;
 
-use super::markers::{Marker, check_for_space, replace_markers};
-use super::ownership::{Entry, Owner};
+use super::ownership::Entry;
 use super::pool::Pool;
 use super::records::Record;
 use super::{PoolKey, UdpSources, read_time_s};
 
 /// How often the tables are checked for the changes of other processes.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Limits the rate of syncs. The ports that are saved in advance cover this time.
+/// Limits the rate of syncs, unless a flow waits for one.
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(100);
 /// How often an unchanged table is checked for ownerships that have ended.
 const EXPIRY_INTERVAL_S: u64 = 60;
@@ -36,7 +34,6 @@ pub struct Recorder {
     file: Option<fs_err::File>,
     line_count: usize,
     pools: HashMap<PoolKey, SavedPool>,
-    markers: HashSet<Marker>,
 }
 
 #[derive(Default)]
@@ -44,17 +41,18 @@ struct SavedPool {
     /// The table's version and the index of the expiry interval, at the latest comparison.
     version: Option<(u64, u64)>,
     entries: HashMap<u16, Entry>,
+    /// Whether the pool has yet to learn that `entries` are durable.
+    is_pending: bool,
 }
 
 impl Recorder {
-    pub fn new(path: PathBuf, boot_id: String, markers: HashSet<Marker>) -> Self {
+    pub fn new(path: PathBuf, boot_id: String) -> Self {
         Self {
             path,
             boot_id,
             file: None,
             line_count: 0,
             pools: HashMap::new(),
-            markers,
         }
     }
 
@@ -75,39 +73,20 @@ impl Recorder {
                 warn!(error, "cannot save the owners of UDP source ports");
             }
             has_failed = error.is_some();
-            // The status already reports the failure of the disk.
-            let _ = self.update_markers(&sources, has_failed);
-            {
-                let mut state = sources.save_state.lock().unwrap();
-                (state.start_time, state.error) = (None, error);
-                state.claimed_markers.retain(|_| has_failed);
-            }
-            std::thread::sleep(if has_failed {
+            let mut state = sources.save_state.lock().unwrap();
+            (state.start_time, state.error) = (None, error);
+            sources.save_state_change.notify_all();
+            let interval = if has_failed {
                 POLL_INTERVAL
             } else {
                 MIN_PASS_INTERVAL
-            });
-        }
-    }
-
-    fn update_markers(&mut self, sources: &UdpSources, has_failed: bool) -> io::Result<()> {
-        let (mut markers, now_s) = (HashSet::new(), read_time_s());
-        for pool in sources.list_pools().iter().filter(|_| has_failed) {
-            let (table_id, entries) = (
-                pool.table.read_or_create_id()?,
-                pool.table.read_entries(0..=u16::MAX)?,
+            };
+            drop(
+                (sources.save_state_change).wait_timeout_while(state, interval, |state| {
+                    has_failed || state.waiter_count == 0
+                }),
             );
-            let owned = entries
-                .into_iter()
-                .filter(|(_, entry)| !entry.is_free(now_s));
-            let ports = owned.map(|(port, _)| port).chain(pool.list_queued_ports());
-            markers.extend(ports.map(|port| Marker::for_port(pool.key, table_id, port)));
         }
-        if markers != self.markers {
-            replace_markers(&sources.state_directory, &self.markers, &markers)?;
-            self.markers = markers;
-        }
-        Ok(())
     }
 
     fn save_changes(&mut self, sources: &UdpSources) -> io::Result<()> {
@@ -142,6 +121,13 @@ impl Recorder {
             }
             None => Some(replace_file(&self.path, &lines)?),
         };
+        for pool in sources.list_pools() {
+            if let Some(saved) = self.pools.get_mut(&pool.key)
+                && std::mem::take(&mut saved.is_pending)
+            {
+                pool.finish_save(&saved.entries);
+            }
+        }
         Ok(())
     }
 
@@ -159,12 +145,9 @@ impl Recorder {
                 boot_id: self.boot_id.clone(),
             }),
         }
-        // In this order, a port that is claimed meanwhile is in at least one of the two lists.
-        let next_ports = pool.list_next_ports(&sources.list_usable_ports(key))?;
-        let next = (next_ports.into_iter()).map(|port| (port, Entry::new_open(Owner::UNKNOWN)));
-        let mut owned = pool.table.read_entries(0..=u16::MAX)?;
-        owned.retain(|(_, entry)| !entry.is_free(now_s));
-        let mut previous = std::mem::replace(&mut saved.entries, next.chain(owned).collect());
+        let entries = pool.begin_save(&sources.list_usable_ports(key))?;
+        let mut previous = std::mem::replace(&mut saved.entries, entries);
+        saved.is_pending = true;
         for (&port, &entry) in &saved.entries {
             if previous.remove(&port) != Some(entry) {
                 records.push(Record::from_entry(key, port, entry));
@@ -174,4 +157,9 @@ impl Recorder {
         records.extend(freed_ports.map(|port| Record::from_entry(key, port, Entry::UNUSED)));
         Ok(records)
     }
+}
+
+/// Fails if `state_directory` has no block for a record.
+pub fn check_for_space(state_directory: &Path) -> io::Result<()> {
+    tempfile::tempfile_in(state_directory)?.write_all(b"\n")
 }

@@ -23,7 +23,8 @@ const DIRECTORY: &str = "/dev/shm";
 const OWNERS_INDEX: usize = 1 << 16;
 const ID_INDEX: usize = 2 << 16;
 const VERSION_INDEX: usize = ID_INDEX + 1;
-const WORD_COUNT: usize = VERSION_INDEX + 1;
+const START_TIME_INDEX: usize = VERSION_INDEX + 1;
+const WORD_COUNT: usize = START_TIME_INDEX + 1;
 
 type Word = [u8; size_of::<u64>()];
 
@@ -69,6 +70,15 @@ impl Table {
             self.write_word(ID_INDEX, rand::random_range(1..=u64::MAX))?;
         }
         self.read_word(ID_INDEX)
+    }
+
+    /// The time since which the table has had every claim of an unrecorded port.
+    pub fn read_or_create_start_time(&self, now_s: u64) -> io::Result<u64> {
+        if self.read_word(START_TIME_INDEX)? == 0 {
+            // `now_s` is rounded down.
+            self.write_word(START_TIME_INDEX, now_s + 1)?;
+        }
+        self.read_word(START_TIME_INDEX)
     }
 
     /// A number that changes after each write of an entry.
