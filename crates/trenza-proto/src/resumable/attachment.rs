@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use super::detector::Detector;
 use super::receive_buffer::{RETAINED_CAPACITY, ReceiveBuffer};
+use super::route_table::Probe;
 use super::send_buffer::SendBuffer;
 use super::{Counters, Decoder, Frame, PipeError, Pipes, RouteId};
 use crate::Instant;
@@ -44,7 +44,7 @@ pub(super) struct Attachment<P> {
     pub is_request_delayed: bool,
     /// The peer's first request is routine, and a later one may follow its pause.
     pub received_request_count: u8,
-    pub detector: Detector,
+    pub probe: Probe,
     pub decoder: Decoder,
     /// The offset of the next byte that arrives.
     pub receive_offset: u64,
@@ -90,7 +90,7 @@ impl Drop for AttachmentCount {
 impl<P> Attachment<P> {
     pub fn new(
         pipe: P,
-        detector: Detector,
+        probe: Probe,
         sequence: u64,
         send_offset: u64,
         counters: &Arc<Counters>,
@@ -110,7 +110,7 @@ impl<P> Attachment<P> {
             has_report_attachment: false,
             is_request_delayed: false,
             received_request_count: 0,
-            detector,
+            probe,
             decoder: Decoder::default(),
             receive_offset: 0,
             send_limit: 0,
@@ -144,11 +144,10 @@ impl<P> Attachment<P> {
         !self.output.is_empty()
     }
 
-    pub fn update_detector(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
-        let was_overdue = self.detector.is_overdue();
-        self.detector
-            .update(now, || pipes.get_hop_status(&self.pipe));
-        let is_overdue = self.detector.is_overdue();
+    pub fn update_probe(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        let was_overdue = self.probe.is_overdue();
+        self.probe.update(now, || pipes.get_hop_status(&self.pipe));
+        let is_overdue = self.probe.is_overdue();
         self.is_verified &= !is_overdue;
         if is_overdue != was_overdue {
             tracing::debug!(
@@ -258,7 +257,7 @@ impl<P> Attachment<P> {
         interval: Duration,
         delay: Duration,
     ) -> Instant {
-        if self.detector.has_request() {
+        if self.probe.has_request() {
             return Instant::NEVER;
         }
         if self.needs_probe {
@@ -295,8 +294,8 @@ impl<P> Attachment<P> {
 
     /// Whether data keeps arriving while the answer to a request waits behind it.
     pub fn has_input_backlog(&self, now: Instant) -> bool {
-        let answer_deadline = self.last_request + self.detector.get_rtt() + BACKLOG_MARGIN;
-        self.detector.has_request()
+        let answer_deadline = self.last_request + self.probe.get_rtt() + BACKLOG_MARGIN;
+        self.probe.has_request()
             && self.has_received_since(answer_deadline.max(now - BACKLOG_MARGIN))
     }
 
@@ -310,14 +309,14 @@ impl<P> Attachment<P> {
         }
         self.last_received_data = now;
         self.is_role_confirmed = true;
-        self.detector.record_input(now);
+        self.probe.record_input(now);
     }
 
     pub fn queue_request(&mut self, now: Instant) {
         self.queue_frame(&Frame::ReportRequest);
         (self.requested_position, self.last_request) = (self.sent_position, now);
         self.needs_probe = false;
-        self.detector.record_request(now, self.get_queued_offset());
+        self.probe.record_request(now, self.get_queued_offset());
     }
 
     /// The offset in the pipe at which the queued frames end.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::attachment::{Attachment, find_primary};
-use super::route_check::RouteCheck;
+use super::route_table::RouteCheck;
 use super::{Pipes, RouteId, Routes, StreamError};
 use crate::Instant;
 
@@ -53,6 +53,8 @@ pub(super) struct Router {
     pub max_retry_delay: Duration,
     /// `None` once the stream is ending.
     pub check: Option<RouteCheck>,
+    /// A route that the application has just added, so its gateway has completed a handshake.
+    pub new_route: Option<RouteId>,
     /// A route that has lost. It ranks after the other one.
     pub avoided_route: Option<RouteId>,
     /// Whether a probe or a reset needs an attachment on the standby route too.
@@ -88,6 +90,7 @@ impl Router {
             deferred_error: None,
             max_retry_delay: MAX_RETRY_DELAY,
             check: None,
+            new_route: None,
             avoided_route: None,
             needs_all_routes: false,
             has_reached_peer: false,
@@ -109,7 +112,11 @@ impl Router {
                 retry_time: Instant::ZERO,
                 retry_delay: MIN_RETRY_DELAY,
             };
-            Some(self.find_target(route).map_or(new_target, |target| *target))
+            let target = self.find_target(route).copied();
+            if target.is_none() {
+                self.new_route = Some(route);
+            }
+            Some(target.unwrap_or(new_target))
         });
     }
 
@@ -233,7 +240,7 @@ impl Router {
             return false;
         };
         let is_working = |attachment: &Attachment<P>| {
-            is_current(attachment) && attachment.is_established && !attachment.detector.is_overdue()
+            is_current(attachment) && attachment.is_established && !attachment.probe.is_overdue()
         };
         if let Some(old) = attachments.iter_mut().find(|each| is_working(each))
             && !self.advance_handover(now, pipes, old, confirmed_position)
@@ -279,7 +286,7 @@ impl Router {
             // The answer on the new attachment was a fresh report.
             return true;
         }
-        let is_answered = old.last_request >= handover.request_time && !old.detector.has_request();
+        let is_answered = old.last_request >= handover.request_time && !old.probe.has_request();
         old.needs_probe |= old.last_request < handover.request_time;
         is_answered || old.sent_position() <= confirmed_position || now >= handover.deadline
     }
@@ -296,7 +303,7 @@ impl Router {
                         && primary.is_role_confirmed
                 }
                 // Its gateway may be draining, and behind a backlog no answer arrives in time.
-                None => primary.is_role_confirmed && !primary.detector.is_overdue(),
+                None => primary.is_role_confirmed && !primary.probe.is_overdue(),
             };
             attachment.epoch == 0 && is_replaced
         })

@@ -7,8 +7,8 @@ use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::attachment::Attachment;
 use crate::resumable::backlog::Backlog;
-use crate::resumable::detector::Detector;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::route_table::Probe;
 use crate::resumable::routing::Exposure;
 use crate::resumable::{
     Attach, CODE_PEER_UNREACHABLE, DETACHED_TIMEOUT, Frame, PipeError, Pipes, Rejection, RouteId,
@@ -247,7 +247,7 @@ impl<P> Stream<P> {
 
     /// Drains the stream if it has waited long enough for its peer. Returns when to call again.
     pub(super) fn update_lifetime(&mut self, now: Instant) -> Instant {
-        let is_answered = |each: &Attachment<P>| !each.needs_probe && !each.detector.has_request();
+        let is_answered = |each: &Attachment<P>| !each.needs_probe && !each.probe.has_request();
         if self.is_abandoned
             && self.phase == Phase::Open
             && self.attachments.iter().all(is_answered)
@@ -313,7 +313,7 @@ impl<P> Stream<P> {
         attachment.queue_frame(&Frame::Attach(Attach {
             id: self.id,
             kind: self.kind,
-            hedging: self.hedger.mode(),
+            hedging: self.hedging,
             sequence,
             // A failed stream has discarded its bytes, which the peer must not take for a gap.
             send_offset: if self.error.is_some() { 0 } else { send_offset },
@@ -330,9 +330,9 @@ impl<P> Stream<P> {
         sequence: u64,
         send_offset: u64,
     ) -> Attachment<P> {
-        let detector = Detector::new(pipes.get_hop_status(&pipe));
+        let probe = Probe::new(pipes.get_hop_status(&pipe));
         let mut attachment =
-            Attachment::new(pipe, detector, sequence, send_offset, &self.budget.counters);
+            Attachment::new(pipe, probe, sequence, send_offset, &self.budget.counters);
         attachment.send_limit = match self.is_peer_distributed() {
             true => send_offset + INITIAL_WINDOW,
             false => self.send_limit,

@@ -4,16 +4,16 @@
 //! of the backlog of an outage halves the rate at which the feed catches up.
 //! See `journal/causes-of-random-stalls.md`.
 
+use super::hedges::Selection;
 use super::{Phase, Stream};
 use crate::resumable::Hedging;
 use crate::resumable::attachment::Attachment;
-use crate::resumable::hedging::Selection;
 
 /// More unacknowledged bytes are a backlog. They take half a second at 256 kbit/s.
 const MAX_COPIED_BYTES: u64 = 16_000;
 
 fn has_backlog<P>(attachment: &Attachment<P>) -> bool {
-    let hop = attachment.detector.hop();
+    let hop = attachment.probe.hop();
     hop.is_some_and(|hop| {
         attachment.get_queued_offset() > hop.acknowledged_offset + MAX_COPIED_BYTES
     })
@@ -23,7 +23,7 @@ impl<P> Stream<P> {
     /// Client: the index of an attachment with a backlog that the working primary has too.
     pub(super) fn find_duplicate_backlog(&self, selection: Selection) -> Option<usize> {
         let primary = selection.primary?;
-        let is_hedged = self.router.is_some() && self.hedger.mode() == Hedging::Delayed;
+        let is_hedged = self.router.is_some() && self.hedging == Hedging::Delayed;
         if !is_hedged || self.phase != Phase::Open || !self.attachments[primary].is_established {
             return None;
         }

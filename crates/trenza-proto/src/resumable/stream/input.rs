@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use super::hedges::STANDBY_REPORT_INTERVAL;
 use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::StreamError::{self, ProtocolViolation};
 use crate::resumable::attachment::find_primary;
-use crate::resumable::hedging::STANDBY_REPORT_INTERVAL;
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
 use crate::resumable::{CODE_PROTOCOL_VIOLATION, Frame, Hedging, LINGER_TIMEOUT, Pipes};
 
@@ -28,7 +28,7 @@ impl<P> Stream<P> {
                 Ok(length) => {
                     let check = (self.router.as_ref()).and_then(|router| router.check.as_ref());
                     if let Some((check, route)) = check.zip(attachment.route) {
-                        check.member.record_input(now, route);
+                        check.record_input(now, route);
                     }
                     if !self.handle_input(now, index, &buffer[..length]) {
                         self.close_attachment(now, pipes, index);
@@ -117,7 +117,7 @@ impl<P> Stream<P> {
                 is_answer,
                 has_fin,
             } => {
-                if is_answer && attachment.detector.has_request() {
+                if is_answer && attachment.probe.has_request() {
                     self.confirmation_time = self.confirmation_time.max(attachment.last_request);
                     // The client is alive, so the other process only shares its owner's name.
                     (self.superseded_time).take_if(|time| attachment.last_request >= *time);
@@ -125,15 +125,15 @@ impl<P> Stream<P> {
                 // An answer that precedes a pending probe says nothing about the latest role.
                 attachment.is_role_confirmed |= is_answer && !attachment.needs_probe;
                 attachment.is_verified |=
-                    attachment.detector.record_report(now, is_answer) && !attachment.needs_probe;
+                    attachment.probe.record_report(now, is_answer) && !attachment.needs_probe;
                 if attachment.is_report_only
                     && let Some(primary) = find_primary(&self.attachments)
                 {
-                    self.attachments[primary].detector.record_input(now);
+                    self.attachments[primary].probe.record_input(now);
                 }
                 self.handle_report(now, index, position, has_fin, position + credit)?;
             }
-            Frame::PrimaryDelivering => attachment.detector.mark_request_inconclusive(now),
+            Frame::PrimaryDelivering => attachment.probe.mark_request_inconclusive(now),
             Frame::Blocked(limit) => self.receive.record_blocked(limit),
             Frame::Role { epoch, is_metered } if !is_client => {
                 self.handle_role(index, epoch, is_metered)
@@ -226,8 +226,7 @@ impl<P> Stream<P> {
 
     /// A standby node sends its copy of the bytes unless it hears in time that they have arrived.
     fn schedule_standby_reports(&mut self) {
-        if self.is_peer_distributed() && self.hedger.mode() == Hedging::Delayed && !self.is_metered
-        {
+        if self.is_peer_distributed() && self.hedging == Hedging::Delayed && !self.is_metered {
             let standbys = self
                 .attachments
                 .iter_mut()

@@ -19,13 +19,13 @@ use std::task::Poll;
 use bytes::Bytes;
 
 pub use self::confirmation::MAX_ACCEPT_DELAY;
+use self::hedges::Hedge;
 use super::attachment::Attachment;
 use super::backlog::Backlog;
-use super::hedging::Hedger;
 use super::receive_buffer::{DATAGRAM_HEADER_LENGTH, INITIAL_WINDOW, ReceiveBuffer};
+use super::route_table::Comparison;
 use super::routing::Router;
 use super::send_buffer::SendBuffer;
-use super::suspicion_limit::SuspicionLimit;
 use super::write_times::WriteTimes;
 use super::{
     Attach, Budget, Frame, Hedging, MAX_DATAGRAM_LENGTH, ResumableId, StreamError, StreamKind,
@@ -50,8 +50,10 @@ pub struct Stream<P> {
     attachments: Vec<Attachment<P>>,
     /// Only at the client.
     router: Option<Box<Router>>,
-    hedger: Hedger,
-    suspicion_limit: SuspicionLimit,
+    hedging: Hedging,
+    hedge: Hedge,
+    /// Present while the primary is late, or its route has a fault.
+    comparison: Option<Comparison>,
     /// Whether the client is on a metered link.
     is_metered: bool,
     /// Node of a distributed stream: the end offset of each unconfirmed write, and since when the
@@ -156,8 +158,9 @@ impl<P> Stream<P> {
             },
             attachments: Vec::new(),
             router: None,
-            hedger: Hedger::new(hedging),
-            suspicion_limit: SuspicionLimit::default(),
+            hedging,
+            hedge: Hedge::default(),
+            comparison: None,
             is_metered: false,
             node_writes: VecDeque::new(),
             write_times: WriteTimes::default(),

@@ -3,12 +3,13 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use super::hedges::Selection;
 use super::probing::PROBE_DELAY;
 use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::attachment::{Attachment, find_primary};
-use crate::resumable::hedging::{STANDBY_REPORT_INTERVAL, Selection};
 use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::route_table::Comparison;
 use crate::resumable::{Frame, Hedging, PipeError, Pipes, StreamKind};
 
 /// The interval of reports that are the only evidence of a gateway's failure.
@@ -46,16 +47,12 @@ impl<P> Stream<P> {
             self.expire_datagrams(now, pipes);
             self.follow_route_table(now, pipes);
             self.update_attachments(now, pipes);
-            let selection = self.select_attachments(now, pipes);
-            if self.check_route(now, pipes) {
+            if self.check_routes(now, pipes) {
                 continue;
             }
-            if let Some(index) = self.find_replaced_primary() {
-                self.close_attachment(now, pipes, index);
-                continue;
-            }
+            let selection = self.select_attachments(now);
             if let Some(index) = self.find_duplicate_backlog(selection) {
-                self.hedger.stop_hedging();
+                self.hedge.stop();
                 self.close_attachment(now, pipes, index);
                 continue;
             }
@@ -117,85 +114,22 @@ impl<P> Stream<P> {
         Ok(self.compute_output_timeout(now, selection))
     }
 
-    fn select_attachments(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> Selection {
-        if self.phase != Phase::Open || self.hedger.mode() == Hedging::Off {
-            return Selection {
-                primary: find_primary(&self.attachments),
-                hedge: None,
-            };
-        }
-        for attachment in &mut self.attachments {
-            attachment.update_detector(now, pipes);
-        }
-        self.update_metered();
-        self.update_standby_overload(now, pipes);
-        let is_waiting = (self.send.has_unconfirmed() || self.router.is_some())
-            && self
-                .compute_limited_deadline()
-                .is_none_or(|time| time <= now);
-        let standby_deadline = self.compute_standby_deadline();
-        let is_overdue = |index: usize| self.attachments[index].detector.is_overdue();
-        let is_suspecting = match standby_deadline {
-            Some(deadline) => deadline <= now,
-            None => is_waiting && find_primary(&self.attachments).is_some_and(is_overdue),
-        };
-        (self.suspicion_limit).update_state(self.send.end(), is_suspecting);
-        match standby_deadline {
-            Some(deadline) => self.hedger.select_on_standby_node(
-                now,
-                &mut self.attachments[0],
-                deadline,
-                self.is_metered,
-            ),
-            None => self.hedger.select_attachments(
-                now,
-                &mut self.attachments,
-                self.is_metered,
-                is_waiting,
-            ),
-        }
-    }
-
-    /// When the primary is suspected, if the limit on suspicions postpones that.
-    fn compute_limited_deadline(&self) -> Option<Instant> {
-        let delay = Some(self.suspicion_limit.get_delay()).filter(|delay| !delay.is_zero())?;
-        let primary = &self.attachments[find_primary(&self.attachments)?];
-        Some(primary.detector.compute_deadline() + delay)
-    }
-
     /// Client: follows the link of the primary, unless its status is stale. The standby's gateway may be on
     /// another link, and each change of the role costs a frame whose acknowledgment would change it back.
-    fn update_metered(&mut self) {
+    pub(super) fn update_metered(&mut self) {
         let rank = |attachment: &&Attachment<P>| {
             // The last link to a dead gateway that counts as working is the backup, so a primary that a
             // hedge has replaced says nothing about the link in use.
-            let is_current = attachment.epoch > 0
-                && !attachment.detector.is_overdue()
-                && !self.hedger.is_hedging();
-            attachment.detector.hop_time() + MAX_STATUS_AGE * u32::from(is_current)
+            let is_current =
+                attachment.epoch > 0 && !attachment.probe.is_overdue() && !self.hedge.is_active();
+            attachment.probe.hop_time() + MAX_STATUS_AGE * u32::from(is_current)
         };
         let latest = self.attachments.iter().max_by_key(rank);
         if self.router.is_some()
-            && let Some(hop) = latest.and_then(|attachment| attachment.detector.hop())
+            && let Some(hop) = latest.and_then(|attachment| attachment.probe.hop())
         {
             self.is_metered = hop.is_metered;
         }
-    }
-
-    /// On the standby node of a distributed stream, the time at which the primary node is overdue.
-    pub(super) fn compute_standby_deadline(&self) -> Option<Instant> {
-        let attachment = self
-            .attachments
-            .first()
-            .filter(|attachment| self.is_node() && attachment.epoch == 0)?;
-        let oldest_write = self
-            .node_writes
-            .front()
-            .filter(|_| self.hedger.mode() == Hedging::Delayed);
-        let delay = STANDBY_REPORT_INTERVAL
-            + attachment.detector.get_rtt() * 3 / 2
-            + self.suspicion_limit.get_delay();
-        Some(oldest_write.map_or(Instant::NEVER, |(_, time)| *time + delay))
     }
 
     fn write_attachment(
@@ -205,7 +139,7 @@ impl<P> Stream<P> {
         index: usize,
         selection: Selection,
     ) -> Result<(), PipeError> {
-        let is_hedged = self.hedger.mode() != Hedging::Off;
+        let is_hedged = self.hedging != Hedging::Off;
         loop {
             self.attachments[index].flush(pipes)?;
             if self.attachments[index].is_blocked() {
@@ -219,7 +153,7 @@ impl<P> Stream<P> {
             }
             if is_hedged {
                 attachment
-                    .detector
+                    .probe
                     .record_write(now, attachment.get_queued_offset());
             }
         }
@@ -244,7 +178,7 @@ impl<P> Stream<P> {
         } else if selection.hedge == Some(index) && self.budget.get_hedge_time() <= now {
             let length = self.queue_data(now, index);
             self.budget.spend_hedged_bytes(now, length);
-            if length > 0 && self.hedger.record_write() {
+            if length > 0 && self.hedge.record_write() {
                 self.budget.counters.hedge_count.fetch_add(1, Relaxed);
                 self.attachments[index].needs_probe = true;
             }
@@ -298,7 +232,7 @@ impl<P> Stream<P> {
             let primary = &self.attachments[index];
             let hop_rtt = pipes.get_hop_status(&primary.pipe).map(|hop| hop.min_rtt);
             backlog.rtt = hop_rtt
-                .or(primary.detector.get_min_rtt())
+                .or(primary.probe.get_min_rtt())
                 .unwrap_or(INITIAL_EXPIRY_RTT);
         }
         let has_expired = backlog.detect_expiry(now, report_delay);
@@ -358,7 +292,7 @@ impl<P> Stream<P> {
 
     fn compute_request_time(&self, index: usize) -> Instant {
         let attachment = &self.attachments[index];
-        let interval = match self.hedger.mode() {
+        let interval = match self.hedging {
             // The receiver reports unasked only after a quarter of its window, which can be 1 MiB.
             _ if self.backlog.is_none()
                 && self.send.end() - self.send.start() >= INITIAL_WINDOW =>
@@ -371,7 +305,7 @@ impl<P> Stream<P> {
             {
                 DEFAULT_REPORT_INTERVAL
             }
-            Hedging::Delayed if attachment.detector.hop().is_none() && !self.is_node() => {
+            Hedging::Delayed if attachment.probe.hop().is_none() && !self.is_node() => {
                 DETECTION_REPORT_INTERVAL
             }
             _ => HEDGED_REPORT_INTERVAL,
@@ -397,8 +331,8 @@ impl<P> Stream<P> {
                     .min(attachment.report_time)
                     .min(self.compute_request_time(index));
             }
-            if self.hedger.mode() != Hedging::Off && self.attachments.len() > 1 {
-                timeout = timeout.min(attachment.detector.next_timeout());
+            if self.hedging != Hedging::Off && self.attachments.len() > 1 {
+                timeout = timeout.min(attachment.probe.next_timeout());
             }
         }
         let waiting_hedge = selection
@@ -406,15 +340,12 @@ impl<P> Stream<P> {
             .filter(|&index| self.attachments[index].has_unsent(&self.send));
         let hedge_times = [
             waiting_hedge.map(|_| self.budget.get_hedge_time()),
-            self.compute_standby_deadline(),
-            self.compute_limited_deadline(),
+            Some(self.compute_late_time()),
+            self.comparison.as_ref().map(Comparison::next_timeout),
         ];
-        let answer_times =
-            (self.attachments.iter()).filter_map(|each| self.hedger.compute_replacement_time(each));
         hedge_times
             .into_iter()
             .flatten()
-            .chain(answer_times)
             .filter(|time| *time > now)
             .fold(timeout, Instant::min)
     }

@@ -1,4 +1,4 @@
-//! A client stream follows its route table, and sends the probes that the table asks for.
+//! A stream compares its attachments. A client's also follows its route table, and sends that table's probes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -6,9 +6,9 @@ use std::time::Duration;
 use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::attachment::find_primary;
-use crate::resumable::route_check::RouteCheck;
-use crate::resumable::route_table::TableMember;
-use crate::resumable::{Frame, Hedging, Pipes, RouteTable, StreamKind};
+use crate::resumable::receive_buffer::INITIAL_WINDOW;
+use crate::resumable::route_table::{Comparison, RouteCheck};
+use crate::resumable::{Frame, Hedging, Pipes, RouteId, RouteTable, StreamKind};
 
 /// A due probe waits at most this long for a write whose packet it can share.
 pub(super) const PROBE_DELAY: Duration = Duration::from_millis(30);
@@ -20,12 +20,13 @@ impl<P> Stream<P> {
     /// process and the same [routes](Self::set_routes) should share.
     pub fn set_route_table(&mut self, table: Arc<RouteTable>) {
         if let Some(router) = &mut self.router {
-            router.check = Some(RouteCheck::new(TableMember::new(table, self.id)));
+            router.check = Some(RouteCheck::new(table, self.id));
         }
     }
 
-    /// Client: leaves a route that has lost. A hedged stream stays attached, and hedges instead.
+    /// Client: leaves the routes that have lost.
     pub(super) fn follow_route_table(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
+        let may_move = self.may_move();
         let Some(router) = &mut self.router else {
             return;
         };
@@ -33,40 +34,93 @@ impl<P> Stream<P> {
             // A stream that is ending sends no probes, so another takes its duties.
             router.check = None;
         }
+        let preferred = router.preferred_route();
         let Some(check) = &mut router.check else {
             return;
         };
-        let new_loss = check.synchronize(now, pipes);
-        if self.hedger.mode() != Hedging::Off {
-            return;
+        let new_loss = check.synchronize(now, pipes, preferred);
+        let lost_route = preferred.filter(|_| check.has_loss());
+        if let Some(route) = new_loss.filter(|_| may_move) {
+            self.leave_route(now, pipes, route);
         }
-        router.avoided_route = check.lost_route();
-        // Closing the pipe stops its retransmissions, and the next attachment's role moves the peer's direction.
-        while let Some(index) =
-            (self.attachments.iter()).position(|each| new_loss.is_some() && each.route == new_loss)
+        let stays = self.hedging != Hedging::Off
+            && (self.attachments.iter()).any(|each| each.epoch > 0 && each.route == lost_route);
+        (self.router.iter_mut()).for_each(|router| router.avoided_route = lost_route.filter(|_| !stays));
+    }
+
+    /// A hedged stream with a backlog stays subject to the hedge budget instead.
+    fn may_move(&self) -> bool {
+        self.hedging == Hedging::Off || self.send.end() - self.send.start() <= INITIAL_WINDOW
+    }
+
+    /// Closing a pipe stops its retransmissions, and the next primary's role moves the peer's direction.
+    fn leave_route(&mut self, now: Instant, pipes: &mut impl Pipes<P>, route: RouteId) {
+        while let Some(index) = (self.attachments.iter()).position(|each| each.route == Some(route))
         {
             self.close_attachment(now, pipes, index);
         }
     }
 
-    /// Client: examines the primary's route. Returns whether the attachments have to be updated.
-    pub(super) fn check_route(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> bool {
+    /// Compares the primary with the other attachments while it is late, or its route has a fault. Returns
+    /// whether the attachments have to be updated.
+    pub(super) fn check_routes(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> bool {
         if matches!(self.phase, Phase::Ending(Frame::Reset(_))) && !self.is_peer_distributed() {
+            self.comparison = None;
             return self.check_reset(now);
         }
-        let index = self.find_probe_attachment();
+        let late_time = self.update_lateness(now, pipes);
+        let (index, mut has_changed) = (self.find_probe_attachment(), false);
+        let check = (self.router.as_mut()).and_then(|router| router.check.as_mut());
+        let has_fault = check.zip(index).is_some_and(|(check, index)| {
+            has_changed = check.update(now, pipes, &mut self.attachments[index]);
+            check.is_comparing()
+        });
+        let suspect =
+            find_primary(&self.attachments).filter(|_| self.find_node_standby().is_none());
+        match late_time.or(has_fault.then_some(now)) {
+            Some(time) => Comparison::advance(
+                &mut self.comparison,
+                now,
+                &mut self.attachments,
+                suspect,
+                time,
+            ),
+            None => self.comparison = None,
+        }
+        self.conclude_comparison(now, pipes) || has_changed
+    }
+
+    /// Client: passes the comparison's result to the table.
+    fn conclude_comparison(&mut self, now: Instant, pipes: &mut impl Pipes<P>) -> bool {
+        let may_move = self.may_move();
+        // Two attachments with the same bytes would fill a slow link.
+        let is_replaced = may_move && self.find_replacement().is_some() && self.has_slow_link();
         let Some(router) = &mut self.router else {
             return false;
         };
-        let preferred = router.preferred_route();
-        let Some((check, index)) = router.check.as_mut().zip(index) else {
+        let (preferred, new_route) = (router.preferred_route(), router.new_route.take());
+        let Some(check) = &mut router.check else {
             return false;
         };
-        let has_changed = check.update(now, pipes, &mut self.attachments, index)
-            || check.probe_lost_route(now, pipes, &mut self.attachments, preferred);
-        let needs_all_routes = check.needs_all_routes(now, preferred);
-        (std::mem::replace(&mut router.needs_all_routes, needs_all_routes) != needs_all_routes)
-            || has_changed
+        let lost_route = (self.comparison.as_ref()).and_then(|comparison| {
+            check.judge(
+                now,
+                pipes,
+                &self.attachments,
+                comparison,
+                new_route,
+                is_replaced,
+            )
+        });
+        let has_returned = check.probe_lost_route(now, pipes, &mut self.attachments, preferred);
+        let needs_all_routes = check.needs_all_routes(now);
+        let has_changed =
+            std::mem::replace(&mut router.needs_all_routes, needs_all_routes) != needs_all_routes;
+        if let Some(route) = lost_route.filter(|_| may_move) {
+            self.leave_route(now, pipes, route);
+            return true;
+        }
+        has_changed || has_returned
     }
 
     /// Client: sends an overdue reset on every route. Returns whether it has just become overdue.
@@ -75,28 +129,18 @@ impl<P> Stream<P> {
         else {
             return false;
         };
-        let timeout = RESET_MARGIN + self.attachments[index].detector.get_rtt();
+        let timeout = RESET_MARGIN + self.attachments[index].probe.get_rtt();
         now >= *router.reset_deadline.get_or_insert(now + timeout)
             && !std::mem::replace(&mut router.needs_all_routes, true)
     }
 
-    /// Client: when to call [`check_route`](Self::check_route) again.
+    /// Client: when to call [`check_routes`](Self::check_routes) again.
     pub(super) fn compute_check_time(&self, now: Instant) -> Instant {
         self.router.as_ref().map_or(Instant::NEVER, |router| {
             let reset_deadline = router.reset_deadline.filter(|time| *time > now);
-            let check_time = (router.check.as_ref())
-                .map(|check| check.next_timeout(now, router.preferred_route()));
+            let check_time = (router.check.as_ref()).map(|check| check.next_timeout(now));
             (reset_deadline.into_iter().chain(check_time)).fold(Instant::NEVER, Instant::min)
         })
-    }
-
-    /// Client: whether the route of the primary attachment has lost.
-    pub(super) fn has_lost_primary_route(&self) -> bool {
-        let lost_route =
-            (self.router.as_ref()).and_then(|router| router.check.as_ref()?.lost_route());
-        let primary = find_primary(&self.attachments);
-        lost_route.is_some()
-            && primary.is_some_and(|index| self.attachments[index].route == lost_route)
     }
 
     /// Client: when the attachment at `index` probes its route for the table.
@@ -110,7 +154,7 @@ impl<P> Stream<P> {
             return Instant::NEVER;
         };
         if self.find_probe_attachment() != Some(index)
-            || self.attachments[index].detector.has_request()
+            || self.attachments[index].probe.has_request()
         {
             return Instant::NEVER;
         }

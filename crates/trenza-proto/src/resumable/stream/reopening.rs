@@ -34,7 +34,7 @@ impl<P> Stream<P> {
     pub fn reopen(&mut self, now: Instant, id: ResumableId, prefix: Bytes) -> bool {
         let needs_session = self.needs_session();
         if needs_session {
-            let mut router = Router::new(now, prefix, self.hedger.mode() != Hedging::Off);
+            let mut router = Router::new(now, prefix, self.hedging != Hedging::Off);
             router.defers_failure = self.router.as_ref().is_some_and(|each| each.defers_failure);
             (self.id, self.router, self.unreachable_period) = (id, Some(Box::new(router)), None);
             self.allow_reopening();

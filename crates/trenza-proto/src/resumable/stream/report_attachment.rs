@@ -53,14 +53,14 @@ impl<P> Stream<P> {
     pub(super) fn close_backlogged_standby(&mut self, now: Instant, pipes: &mut impl Pipes<P>) {
         if self.backlog.is_some()
             && self.phase == Phase::Open
-            && self.hedger.mode() == Hedging::Delayed
+            && self.hedging == Hedging::Delayed
             && (self.router.as_ref()).is_some_and(|router| !router.is_moving())
-            && !self.hedger.has_replacement()
+            && self.find_replacement().is_none()
             && self.attachments.len() == 2
             && let Some(index) = find_primary(&self.attachments)
             && let (primary, standby) = (&self.attachments[index], &self.attachments[1 - index])
             && standby.has_input_backlog(now)
-            && (primary.has_input_backlog(now) || primary.detector.is_overdue())
+            && (primary.has_input_backlog(now) || primary.probe.is_overdue())
         {
             self.close_attachment(now, pipes, 1 - index);
         }
@@ -68,7 +68,7 @@ impl<P> Stream<P> {
 
     /// The peer takes it for a standby, so it must not compete with one or get a copy of each byte.
     fn may_have_report_attachment(&self) -> bool {
-        self.hedger.mode() != Hedging::Permanent
+        self.hedging != Hedging::Permanent
             && (self.router.as_ref()).is_some_and(|router| !router.has_standby_attachment())
     }
 

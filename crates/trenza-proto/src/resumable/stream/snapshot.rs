@@ -31,7 +31,7 @@ impl<P> Stream<P> {
         StreamSnapshot {
             id: self.id,
             kind: self.kind,
-            hedging: self.hedger.mode(),
+            hedging: self.hedging,
             send: DirectionSnapshot {
                 bytes: unconfirmed.into(),
                 end_offset: self.send.end(),

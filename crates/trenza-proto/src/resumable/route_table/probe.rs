@@ -1,4 +1,4 @@
-//! Times the writes and requests of one attachment, so that a hedged stream knows when to copy its bytes.
+//! Times the writes and requests of one attachment. It measures, and judges no route.
 //!
 //! QUIC's acknowledgments show a silent gateway at no cost. End-to-end reports also show a fault
 //! behind the gateway, and are the only evidence on a pipe that is not a QUIC stream.
@@ -6,8 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::HopStatus;
+use super::get_capped_rtt;
 use crate::Instant;
+use crate::resumable::HopStatus;
 
 /// A feed is acknowledged every 40 ms. The rest covers jitter. A needless suspicion costs one request.
 const MIN_HOP_MARGIN: Duration = Duration::from_millis(60);
@@ -35,9 +36,7 @@ const MAX_ANSWER_LATENESS: Duration = Duration::from_millis(1200);
 const MAX_TRACKED_WRITES: usize = 32;
 
 #[derive(Default)]
-pub(super) struct Detector {
-    /// The latest value of [`HopStatus::is_suspected`].
-    is_hop_suspected: bool,
+pub(in crate::resumable) struct Probe {
     /// The latest status, which is `None` if the pipe has none.
     hop: Option<HopStatus>,
     /// When an acknowledgment last confirmed `hop`.
@@ -70,7 +69,7 @@ struct Request {
     is_inconclusive: bool,
 }
 
-impl Detector {
+impl Probe {
     pub fn new(hop: Option<HopStatus>) -> Self {
         Self {
             hop,
@@ -90,10 +89,6 @@ impl Detector {
         self.is_overdue
     }
 
-    pub fn is_hop_suspected(&self) -> bool {
-        self.is_hop_suspected
-    }
-
     pub fn has_request(&self) -> bool {
         self.request.is_some()
     }
@@ -105,12 +100,17 @@ impl Detector {
 
     /// When the latest answer shows that the links have worked while another attachment was overdue,
     /// which it has been since `overdue_time`. `None` if there was no answer since then.
-    pub fn compute_evidence_time(&self, overdue_time: Instant) -> Option<Instant> {
+    pub(super) fn compute_evidence_time(&self, overdue_time: Instant) -> Option<Instant> {
         let (request_time, answer_time) = self.last_answer;
         // The longer an overdue attachment has still delivered, the longer its gaps may be.
         let gap = (self.last_inconclusive_answer - overdue_time).min(MAX_DELIVERY_GAP);
         let time = (overdue_time + (answer_time - request_time)).max(self.recovery_end);
         (answer_time > overdue_time.max(self.last_inconclusive_answer + gap)).then_some(time)
+    }
+
+    /// How long the latest conclusive answer took.
+    pub(super) fn get_latency(&self) -> Duration {
+        self.last_answer.1 - self.last_answer.0
     }
 
     pub fn mark_request_inconclusive(&mut self, now: Instant) {
@@ -121,7 +121,7 @@ impl Detector {
     }
 
     /// Takes the round trips of `source` where they are longer.
-    pub fn inherit_rtt(&mut self, source: &Self) {
+    pub(super) fn inherit_rtt(&mut self, source: &Self) {
         if source.compute_report_timeout() > self.compute_report_timeout() {
             self.rtt_samples.clone_from(&source.rtt_samples);
             self.median_rtt = source.median_rtt;
@@ -239,14 +239,13 @@ impl Detector {
     }
 
     fn compute_hop_margin(&self) -> Duration {
-        MIN_HOP_MARGIN.max(self.get_rtt() / HOP_MARGIN_DIVISOR)
+        MIN_HOP_MARGIN.max(get_capped_rtt(self.hop) / HOP_MARGIN_DIVISOR)
     }
 
     fn handle_status(&mut self, now: Instant, status: HopStatus) {
         let write_count = self.writes.len();
         self.writes
             .retain(|(_, offset)| *offset > status.acknowledged_offset);
-        self.is_hop_suspected = status.is_suspected;
         // A suspected gateway may still answer on a backup link, which need not carry the pipe's class.
         // A long link also still delivers the answers from before a failure.
         if !status.is_suspected && status.overdue_duration.is_zero() {
@@ -270,7 +269,9 @@ impl Detector {
     }
 
     fn compute_hop_timeout(&self) -> Duration {
-        (self.hop).map_or(Duration::ZERO, |hop| hop.rtt + self.compute_hop_margin())
+        (self.hop).map_or(Duration::ZERO, |_| {
+            get_capped_rtt(self.hop) + self.compute_hop_margin()
+        })
     }
 
     fn compute_hop_deadline(&self) -> Instant {
@@ -312,10 +313,10 @@ mod tests {
             queue_delay: Duration::ZERO,
             uses_backup: false,
         };
-        let mut detector = Detector::new(Some(hop));
-        detector.record_write(to_instant(1000), 200);
-        assert_eq!(detector.compute_deadline(), to_instant(1130));
-        detector.record_write(to_instant(1020), 400);
-        assert_eq!(detector.compute_deadline(), to_instant(1090));
+        let mut probe = Probe::new(Some(hop));
+        probe.record_write(to_instant(1000), 200);
+        assert_eq!(probe.compute_deadline(), to_instant(1130));
+        probe.record_write(to_instant(1020), 400);
+        assert_eq!(probe.compute_deadline(), to_instant(1090));
     }
 }
