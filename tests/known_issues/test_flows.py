@@ -14,7 +14,6 @@ ENTRIES = [
     create_lab_run("gateway_fault_on_long_link", "explore 20060791 784019091", "the vehicle lacks a gateway for 20 s"),
     create_lab_run("feed_at_overlapping_gateway_faults", "explore 771001562 771000908 771000960 771001757", "the feed leaves its gateways after the bound"),
     create_lab_run("many_dials_on_slow_link", "explore 8067711 8083119 8097849", "75 dials take over 30 s"),
-    create_lab_run("feed_at_a_crash_beside_a_long_rtt", "simulate known_issues/feed_at_a_crash_beside_a_long_rtt 139753", "the route's timeout follows the old RTT"),
     create_lab_run("challenges_released_by_a_stall", "simulate regressions/challenges_released_by_a_stall 78 90", "stalls on some seeds"),
     create_lab_run("announcement_seen_as_a_copy", "simulate regressions/announcement_seen_as_a_copy 60", "stalls on some seeds"),
     create_lab_run("handshakes_beside_a_feed", "simulate regressions/handshakes_beside_a_feed 75 84 99 164 195 197 262 305 317 472 599 695", "stalls on some seeds"),
