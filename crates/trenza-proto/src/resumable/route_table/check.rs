@@ -256,11 +256,12 @@ impl RouteCheck {
             self.check_time = self.check_time.min(loss_time);
             return None;
         }
-        if let Some(loss) = self.member.record_loss(now, route, winner) {
-            tracing::debug!(?route, ?fault, loss.count, "route lost");
-            if fault == Some(Fault::Slow) || fault.is_some() && loss.count >= MAX_LOSS_COUNT {
-                pipes.demote_gateway(route);
-            }
+        let Some(loss) = self.member.record_loss(now, route, winner) else {
+            return (new_route == Some(winner)).then_some(route);
+        };
+        tracing::debug!(?route, ?fault, loss.count, "route lost");
+        if fault == Some(Fault::Slow) || fault.is_some() && loss.count >= MAX_LOSS_COUNT {
+            pipes.demote_gateway(route);
         }
         Some(route)
     }
