@@ -57,6 +57,11 @@ impl Standby {
         self.current.map(|current| current.gateway)
     }
 
+    /// Whether the client has a standby connection, or its application waits for one.
+    pub(super) fn is_required(&self) -> bool {
+        self.current.is_some() || !self.requests.is_empty()
+    }
+
     /// Whether a stream waits for another standby connection.
     pub(super) fn is_demanded(&self, now: Instant) -> bool {
         self.demand
@@ -200,8 +205,13 @@ impl Client {
         }
         if let Some(current) = self.standby.current {
             let min_age = ((now - start) / 2).clamp(*REPLACED_AGE.start(), *REPLACED_AGE.end());
-            if now - current.start_time < min_age && !is_urgent {
-                return;
+            let age = now - current.start_time;
+            if age < min_age && !is_urgent {
+                // The backoff spares only the gateways that have failed this series already.
+                gateways.retain(|id| self.directory.get_avoidance_time(*id) < start);
+                if gateways.is_empty() || age < *REPLACED_AGE.start() {
+                    return;
+                }
             }
             self.directory.avoid_node(now, current.gateway);
         }

@@ -14,11 +14,6 @@ use crate::endpoint::failover::{EchoRequest, compute_silence_deadline};
 use crate::link::{Link, LinkHealth, PeerId};
 use crate::{FourTuple, Instant, InterfaceId};
 
-/// Gateways often fail together. If a second one does not answer, a search dials up to this many at once.
-const SEARCH_FAN_OUT: usize = 6;
-/// In bytes per second. A slower modem that queues those packets without coverage would delay the data behind them.
-const MIN_FAN_OUT_RATE: u64 = 200_000;
-
 /// The order in which one gateway's links are tried. Those of equal stage start together, except
 /// that a healthy link is tried alone.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
@@ -73,7 +68,6 @@ impl Client {
 
     /// Starts the next attempts of a dial. Returns how long to wait for them.
     pub(super) fn start_next_stage(&mut self, core: &mut Core, position: usize) -> Duration {
-        self.fan_out_search(core, position);
         let dial = &self.dials.active[position];
         let gateways = self.list_targets(core, dial).into_iter();
         let mut candidates =
@@ -103,38 +97,6 @@ impl Client {
         match stage {
             Stage::Healthy(rtt) => 2 * rtt + PROGRESS_MARGIN,
             _ => STAGE_DELAY,
-        }
-    }
-
-    /// Once the standby's gateway or the first one of a search has not answered, dials the next
-    /// gateways over the fastest regular link.
-    fn fan_out_search(&mut self, core: &mut Core, position: usize) {
-        let (dial, links) = (&self.dials.active[position], &core.context.links);
-        let first = dial.attempts.first().map(|attempt| attempt.gateway);
-        let (Purpose::Search, Some(primary), Some(second)) = (
-            dial.purpose,
-            self.directory.primary(),
-            self.standby.gateway().or(first),
-        ) else {
-            return;
-        };
-        let regular = links
-            .list_peer_links(primary)
-            .filter(|link| !link.policy().backup && link.congestion.rate() >= MIN_FAN_OUT_RATE);
-        let is_due = dial
-            .attempts
-            .iter()
-            .all(|attempt| attempt.gateway == second);
-        let Some(link) = regular.min_by_key(|link| link.rtt.min()).filter(|_| is_due) else {
-            return;
-        };
-        let targets: Vec<_> = (self.list_targets(core, dial).into_iter())
-            .filter(|gateway| ![primary, second].contains(gateway))
-            .filter_map(|id| Some((id, self.find_route(links, id, link.route().interface)?)))
-            .take(SEARCH_FAN_OUT)
-            .collect();
-        for (gateway, route) in targets {
-            self.add_attempt(core, position, gateway, route, None);
         }
     }
 
@@ -177,6 +139,7 @@ impl Client {
         route: FourTuple,
         echo_rtt: Option<Duration>,
     ) {
+        tracing::debug!(interface = route.interface.0, %route.remote, ?echo_rtt, "dial");
         match self.start_attempt(core, position, gateway, route, echo_rtt) {
             Ok(handle) => self.dials.active[position].attempts.push(Attempt {
                 handle,

@@ -3,8 +3,8 @@
 //! A handshake is too large to repeat often, because a modem without coverage may queue it. An echo request
 //! has 22 bytes. Its reply proves nothing, and only starts a handshake at once, with a known RTT.
 //!
-//! Gateways often fail together, so an interface on which every connected one is overdue asks several
-//! others at once. A site's loss then costs one round trip more than a handshake.
+//! Gateways often fail together, so an interface on which the primary is overdue asks several others
+//! together with the standby. A site's loss then costs one round trip more than a handshake.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,12 +24,11 @@ const GATEWAY_INTERVAL: Duration = Duration::from_millis(400);
 /// Until then, the first handshakes are still being repeated.
 const START_DELAY: Duration = Duration::from_millis(800);
 /// After a loss of coverage, a connected gateway answers within this time of a reply.
-const DIAL_DELAY: Duration = Duration::from_millis(250);
+const DIAL_DELAY: Duration = Duration::from_millis(150);
 /// The same after a sweep, which follows the probes of the connected gateways at once.
 const SWEEP_DIAL_DELAY: Duration = Duration::from_millis(100);
-/// A sweep asks this many gateways, and an interface has at most one in the interval.
+/// A sweep asks this many gateways.
 const SWEEP_GATEWAY_COUNT: usize = 8;
-const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// This many of the gateways that reply are dialled, so that one lost packet costs no timeout.
 const MAX_REPLY_COUNT: usize = 2;
 /// Covers an RTT of about 10 s with two interfaces.
@@ -83,6 +82,10 @@ impl Client {
             .first()
             .map_or(Instant::NEVER, |(request, time)| match request.is_sweep {
                 true => *time + SWEEP_DIAL_DELAY,
+                // Its connections may first have to validate a new address.
+                false if core.has_established_member(request.gateway) => {
+                    *time + DIAL_DELAY + 2 * (*time - request.time)
+                }
                 false => *time + DIAL_DELAY * u32::from(self.search.is_needed()),
             });
         if dial_time > now {
@@ -95,22 +98,19 @@ impl Client {
         self.echo_prober.insert(prober).next_request_time
     }
 
-    /// Asks the best unconnected gateways once on each interface on which all connected ones are overdue.
+    /// Asks the best unconnected gateways once on each interface on which the primary is overdue.
     /// A gateway's report of an overload explains that silence, and handshakes would spread the overload.
     fn sweep_gateways(&mut self, core: &mut Core, prober: &mut EchoProber) {
         let now = core.context.now;
-        if !self.search.has_started() || self.standby.gateway().is_none() {
-            return;
+        if !self.search.has_started() {
+            return prober.swept_interfaces.clear();
         }
-        for (interface, policy) in Vec::from_iter(self.list_active_interfaces()) {
+        for (interface, _) in Vec::from_iter(self.list_active_interfaces()) {
             let links = core.context.links.iter().map(|(_, link)| link);
-            let mut links = links.filter(|link| {
-                link.route().interface == interface && core.has_established_member(link.peer())
-            });
+            let mut links = links.filter(|link| link.route().interface == interface);
             let is_overdue = links.all(|link| {
-                // An idle backup link to the standby's gateway is too rarely probed to tell.
-                let is_stale = policy.backup && Some(link.peer()) != self.directory.primary();
-                (is_stale || link.health.state() != LinkHealth::Healthy)
+                (Some(link.peer()) != self.directory.primary()
+                    || link.health.state() != LinkHealth::Healthy)
                     && !link.overload.was_recently_severe(now)
             });
             drop(links);
@@ -118,8 +118,11 @@ impl Client {
             if !is_overdue || now < *sweep_time || prober.swept_interfaces.contains(&interface) {
                 continue;
             }
-            *sweep_time = now + SWEEP_INTERVAL;
+            *sweep_time = now + GATEWAY_INTERVAL;
+            tracing::debug!(interface = interface.0, "sweep");
             prober.swept_interfaces.push(interface);
+            prober.next_request_time = prober.next_request_time.min(now + GATEWAY_INTERVAL);
+            self.probe_standby(core, interface);
             let mut gateways = self.directory.order_gateways(now, None);
             gateways.retain(|gateway| !core.has_established_member(*gateway));
             for gateway in gateways.into_iter().take(SWEEP_GATEWAY_COUNT) {
@@ -128,25 +131,42 @@ impl Client {
         }
     }
 
-    /// Asks the next gateway on each interface that a dial or the search needs. The links to a
-    /// connected one are probed anyway.
+    /// An idle link to the standby's gateway is too rarely probed to show that no dial is needed.
+    fn probe_standby(&self, core: &mut Core, interface: InterfaceId) {
+        let (now, links) = (core.context.now, &mut core.context.links);
+        if let Some(link) =
+            (self.standby.gateway()).and_then(|id| links.find_on_interface(id, interface))
+        {
+            links.request_probe(link, now - REQUEST_INTERVAL);
+        }
+    }
+
+    /// Asks the next gateway on each interface that a dial or the search needs. The links to a connected one
+    /// are probed anyway, so it is asked only once it may have restarted without its secret.
     fn send_echo_requests(&self, core: &mut Core, prober: &mut EchoProber, has_waiting_dial: bool) {
         let now = core.context.now;
         let mut gateways = self.directory.order_gateways(now, None);
-        gateways.retain(|gateway| !core.has_established_member(*gateway));
         gateways.sort_unstable();
-        let count = gateways.len().max(1);
-        prober.next_request_time = now + REQUEST_INTERVAL.max(GATEWAY_INTERVAL / count as u32);
+        let (mut connected, others): (Vec<_>, Vec<_>) =
+            (gateways.into_iter()).partition(|gateway| core.has_established_member(*gateway));
+        connected.retain(|_| self.search.includes_connected_gateways(now));
+        let count = others.len().max(1) as u32;
+        prober.next_request_time = now + REQUEST_INTERVAL.max(GATEWAY_INTERVAL / count);
         prober.request_count += 1;
-        let Some(&gateway) = gateways.get(prober.request_count % count) else {
-            return;
-        };
+        let targets = [others, connected]
+            .map(|ids| ids.get(prober.request_count % ids.len().max(1)).copied());
         let interfaces = self.list_interfaces().filter(|(interface, policy)| {
             !policy.backup && (has_waiting_dial || self.search.includes_interface(*interface))
                 || self.search.is_echo_interface(*interface)
+                || prober.swept_interfaces.contains(interface)
         });
-        for (interface, _) in interfaces {
-            self.request_echo(core, prober, gateway, interface, false);
+        for (interface, _) in Vec::from_iter(interfaces) {
+            if self.search.has_started() {
+                self.probe_standby(core, interface);
+            }
+            for gateway in targets.into_iter().flatten() {
+                self.request_echo(core, prober, gateway, interface, false);
+            }
         }
     }
 
@@ -183,6 +203,7 @@ impl Client {
         {
             let is_new = (prober.replies.iter()).all(|(other, _)| other.gateway != request.gateway);
             if is_new && prober.replies.len() < MAX_REPLY_COUNT {
+                tracing::debug!(interface = route.interface.0, %route.remote, "echo reply");
                 prober.replies.push((request, now));
             }
             self.request_advance();

@@ -1,19 +1,17 @@
 //! Looking for any gateway while none answers.
 //!
 //! The cause is nearly always a loss of coverage, and a modem without coverage may queue the Initial
-//! packets in front of the data. The search therefore sends few, in rounds. While a gateway still answers
-//! on a backup or restricted link, the search dials only gateways that have answered an echo request.
+//! packets in front of the data. The search therefore dials the gateways that answer an echo request, and
+//! the others only in rare rounds.
 
 use std::time::Duration;
 
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::dial::{Purpose, Targets};
-use crate::link::PeerId;
+use crate::link::{Link, LinkHealth, PeerId};
 use crate::{Class, DialId, Instant, InterfaceId};
 
-/// How long the standby connection has to answer before the first round.
-const STANDBY_TIMEOUT: Duration = Duration::from_millis(400);
 const ROUND_DURATION: Duration = Duration::from_secs(3);
 const ROUND_DELAY: Duration = Duration::from_secs(4);
 /// A failed link that drains its queue ends a search with each packet, and each next one would dial.
@@ -28,6 +26,8 @@ const ECHO_ROUND_DELAY: Duration = Duration::from_secs(1);
 pub(in crate::endpoint) struct Search {
     /// `None` while a gateway answers.
     start_time: Option<Instant>,
+    /// Since when no connected gateway has answered. It precedes `start_time`, which waits for every link.
+    overdue_time: Option<Instant>,
     dial: Option<DialId>,
     next_round_time: Instant,
     /// The interfaces that reach no connected gateway, although a class needs them.
@@ -37,16 +37,16 @@ pub(in crate::endpoint) struct Search {
 
 impl Search {
     pub(super) fn is_needed(&self) -> bool {
-        self.start_time.is_some() || !self.echo_interfaces.is_empty()
+        self.has_started() || !self.echo_interfaces.is_empty()
     }
 
     /// Whether no gateway answers.
     pub(super) fn has_started(&self) -> bool {
-        self.start_time.is_some()
+        self.start_time.is_some() || self.overdue_time.is_some()
     }
 
     pub(super) fn includes_interface(&self, interface: InterfaceId) -> bool {
-        self.start_time.is_some() || self.is_echo_interface(interface)
+        self.has_started() || self.is_echo_interface(interface)
     }
 
     pub(super) fn is_echo_interface(&self, interface: InterfaceId) -> bool {
@@ -65,12 +65,12 @@ impl Client {
     /// While another gateway answers, the round dials no other.
     pub(super) fn resume_search(&mut self, now: Instant, gateway: PeerId, interface: InterfaceId) {
         let search = &mut self.search;
-        let is_due = search.start_time.is_some() || search.next_echo_round_time <= now;
+        let is_due = search.has_started() || search.next_echo_round_time <= now;
         if is_due && search.includes_interface(interface) && search.dial.is_none() {
             search.next_echo_round_time = now + ECHO_ROUND_DELAY;
-            let targets = match search.start_time {
-                Some(_) => Targets::All,
-                None => Targets::Only([gateway].into_iter().collect()),
+            let targets = match search.has_started() {
+                true => Targets::All,
+                false => Targets::Only([gateway].into_iter().collect()),
             };
             self.start_search_round(now, targets);
         }
@@ -86,14 +86,56 @@ impl Client {
         self.search.dial = Some(dial);
     }
 
-    /// `is_needed` is whether no gateway answers. Returns when it is next needed.
+    /// When the connected gateways count as overdue: a link has had a probe timeout on an interface on which
+    /// the primary's is not healthy, and no gateway has answered on any link since.
+    fn compute_overdue_time(&self, core: &Core) -> Instant {
+        let (now, links) = (core.context.now, &core.context.links);
+        let Some(primary) = self
+            .directory
+            .primary()
+            .filter(|_| self.standby.is_required())
+        else {
+            return Instant::NEVER;
+        };
+        let is_late = |link: &Link| {
+            matches!(
+                link.health.state(),
+                LinkHealth::Suspect | LinkHealth::Failed
+            )
+        };
+        let list_connected = || {
+            let links = links.iter().map(|(_, link)| link);
+            links.filter(|link| core.has_established_member(link.peer()))
+        };
+        let is_unanswered = |time: Instant| {
+            list_connected().all(|link| {
+                // After a rebinding, a gateway sends a challenge before it acknowledges anything.
+                let is_heard = link.peer() != primary && link.health.last_received() > time;
+                !is_heard && !link.health.has_delivered_since(time)
+            })
+        };
+        let times = list_connected()
+            .filter(|link| is_late(link))
+            .filter_map(|link| {
+                let own = links.get(links.find_on_interface(primary, link.route().interface)?)?;
+                let time = link.health.unhealthy_since();
+                // One lost probe of an idle link is no reason to ask other gateways.
+                let delay = link.probe_timeout() * u32::from(!link.queue.carries_realtime(now));
+                (is_late(own) && is_unanswered(time)).then(|| time + delay)
+            });
+        times.fold(Instant::NEVER, Instant::min)
+    }
+
+    /// `is_needed` is whether no link to a gateway works. Returns when it is next needed.
     pub(super) fn advance_search(
         &mut self,
         core: &mut Core,
         is_needed: bool,
         echo_interfaces: Vec<InterfaceId>,
     ) -> Instant {
+        let overdue_time = self.compute_overdue_time(core);
         let (now, search) = (core.context.now, &mut self.search);
+        search.overdue_time = Some(overdue_time).filter(|time| *time <= now);
         search.echo_interfaces = echo_interfaces;
         search.dial.take_if(|dial| !self.dials.is_active(*dial));
         if !is_needed {
@@ -108,10 +150,12 @@ impl Client {
             if search.start_time.take().is_some() {
                 search.next_round_time = now + RESTART_DELAY;
             }
-            return Instant::NEVER;
+            return Some(overdue_time)
+                .filter(|time| *time > now)
+                .unwrap_or(Instant::NEVER);
         }
-        if search.start_time.is_none() && self.standby.gateway().is_some() {
-            search.next_round_time = now + STANDBY_TIMEOUT;
+        if search.start_time.is_none() && self.standby.is_required() {
+            search.next_round_time = now + CONNECTED_GATEWAY_DELAY;
         }
         search.start_time.get_or_insert(now);
         if search.dial.is_none() && search.next_round_time <= now {

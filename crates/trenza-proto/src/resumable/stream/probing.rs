@@ -45,12 +45,14 @@ impl<P> Stream<P> {
         }
         let stays = self.hedging != Hedging::Off
             && (self.attachments.iter()).any(|each| each.epoch > 0 && each.route == lost_route);
-        (self.router.iter_mut()).for_each(|router| router.avoided_route = lost_route.filter(|_| !stays));
+        (self.router.iter_mut())
+            .for_each(|router| router.avoided_route = lost_route.filter(|_| !stays));
     }
 
     /// A hedged stream with a backlog stays subject to the hedge budget instead.
     fn may_move(&self) -> bool {
-        self.hedging == Hedging::Off || self.send.end() - self.send.start() <= INITIAL_WINDOW
+        self.hedging == Hedging::Off
+            || self.is_writable() && self.send.end() - self.send.start() <= INITIAL_WINDOW
     }
 
     /// Closing a pipe stops its retransmissions, and the next primary's role moves the peer's direction.
@@ -118,6 +120,13 @@ impl<P> Stream<P> {
             std::mem::replace(&mut router.needs_all_routes, needs_all_routes) != needs_all_routes;
         if let Some(route) = lost_route.filter(|_| may_move) {
             self.leave_route(now, pipes, route);
+            // The former standby has not answered either, and must not become the primary.
+            if new_route.is_some() {
+                let routes = self.attachments.iter().filter_map(|each| each.route);
+                for route in Vec::from_iter(routes.filter(|route| Some(*route) != new_route)) {
+                    self.leave_route(now, pipes, route);
+                }
+            }
             return true;
         }
         has_changed || has_returned
