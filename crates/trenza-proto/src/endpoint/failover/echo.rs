@@ -13,7 +13,7 @@ use rand::RngExt;
 
 use crate::endpoint::client::Client;
 use crate::endpoint::{Core, Endpoint, Role};
-use crate::link::{LinkHealth, PeerId};
+use crate::link::{LinkHealth, MAX_FIRST_RTT, PeerId};
 use crate::{FourTuple, Instant, InterfaceId};
 
 /// A short header, and the start of a connection ID that QUIC-LB marks as unroutable.
@@ -52,6 +52,8 @@ pub(in crate::endpoint) struct EchoProber {
     requests: VecDeque<EchoRequest>,
     /// The request and the time of each reply that no handshake has followed yet, from different gateways.
     replies: Vec<(EchoRequest, Instant)>,
+    /// Of a connected gateway. It is dialled only if it replies to a later request too.
+    first_reply_time: Option<Instant>,
     swept_interfaces: Vec<InterfaceId>,
 }
 
@@ -71,6 +73,7 @@ impl Client {
             request_count: 0,
             requests: VecDeque::new(),
             replies: Vec::new(),
+            first_reply_time: None,
             swept_interfaces: Vec::new(),
         });
         if prober.next_request_time <= now {
@@ -82,16 +85,17 @@ impl Client {
             .first()
             .map_or(Instant::NEVER, |(request, time)| match request.is_sweep {
                 true => *time + SWEEP_DIAL_DELAY,
-                // Its connections may first have to validate a new address.
-                false if core.has_established_member(request.gateway) => {
-                    *time + DIAL_DELAY + 2 * (*time - request.time)
-                }
                 false => *time + DIAL_DELAY * u32::from(self.search.is_needed()),
             });
         if dial_time > now {
             return dial_time.min(self.echo_prober.insert(prober).next_request_time);
         }
-        for (request, time) in prober.replies.drain(..) {
+        for (request, time) in std::mem::take(&mut prober.replies) {
+            // A connected gateway may still be validating a new address, or its reply has waited in a modem.
+            let is_connected = self.is_primary_or_standby(core, request.gateway);
+            if is_connected && *prober.first_reply_time.get_or_insert(time) >= request.time {
+                continue;
+            }
             self.resume_search(now, request.gateway, request.route.interface);
             self.retry_route(core, request, time - request.time);
         }
@@ -104,6 +108,10 @@ impl Client {
         let now = core.context.now;
         if !self.search.has_started() {
             return prober.swept_interfaces.clear();
+        }
+        // A client without a standby has dialled one gateway already, which usually answers.
+        if !self.standby.is_required() && !self.search.has_lasted(now, GATEWAY_INTERVAL) {
+            return;
         }
         for (interface, _) in Vec::from_iter(self.list_active_interfaces()) {
             let links = core.context.links.iter().map(|(_, link)| link);
@@ -124,7 +132,7 @@ impl Client {
             prober.next_request_time = prober.next_request_time.min(now + GATEWAY_INTERVAL);
             self.probe_standby(core, interface);
             let mut gateways = self.directory.order_gateways(now, None);
-            gateways.retain(|gateway| !core.has_established_member(*gateway));
+            gateways.retain(|gateway| !self.is_primary_or_standby(core, *gateway));
             for gateway in gateways.into_iter().take(SWEEP_GATEWAY_COUNT) {
                 self.request_echo(core, prober, gateway, interface, true);
             }
@@ -148,7 +156,7 @@ impl Client {
         let mut gateways = self.directory.order_gateways(now, None);
         gateways.sort_unstable();
         let (mut connected, others): (Vec<_>, Vec<_>) =
-            (gateways.into_iter()).partition(|gateway| core.has_established_member(*gateway));
+            (gateways.into_iter()).partition(|gateway| self.is_primary_or_standby(core, *gateway));
         connected.retain(|_| self.search.includes_connected_gateways(now));
         let count = others.len().max(1) as u32;
         prober.next_request_time = now + REQUEST_INTERVAL.max(GATEWAY_INTERVAL / count);
@@ -202,7 +210,11 @@ impl Client {
             && let Some(request) = prober.requests.remove(index)
         {
             let is_new = (prober.replies.iter()).all(|(other, _)| other.gateway != request.gateway);
-            if is_new && prober.replies.len() < MAX_REPLY_COUNT {
+            // Its request has waited in a stalled modem, whose connected gateways are about to answer too.
+            let is_stale = self.search.has_started()
+                && now - request.time > MAX_FIRST_RTT
+                && !self.dials.has_application_dials();
+            if is_new && !is_stale && prober.replies.len() < MAX_REPLY_COUNT {
                 tracing::debug!(interface = route.interface.0, %route.remote, "echo reply");
                 prober.replies.push((request, now));
             }

@@ -45,6 +45,11 @@ impl Search {
         self.start_time.is_some() || self.overdue_time.is_some()
     }
 
+    /// Whether no link to a gateway has worked for `duration`.
+    pub(super) fn has_lasted(&self, now: Instant, duration: Duration) -> bool {
+        self.start_time.is_some_and(|start| now - start >= duration)
+    }
+
     pub(super) fn includes_interface(&self, interface: InterfaceId) -> bool {
         self.has_started() || self.is_echo_interface(interface)
     }
@@ -55,8 +60,7 @@ impl Search {
 
     /// Whether the gateways that have connections are dialled too.
     pub(in crate::endpoint) fn includes_connected_gateways(&self, now: Instant) -> bool {
-        self.start_time
-            .is_some_and(|start| now - start >= CONNECTED_GATEWAY_DELAY)
+        self.has_lasted(now, CONNECTED_GATEWAY_DELAY)
     }
 }
 
@@ -86,8 +90,14 @@ impl Client {
         self.search.dial = Some(dial);
     }
 
-    /// When the connected gateways count as overdue: a link has had a probe timeout on an interface on which
-    /// the primary's is not healthy, and no gateway has answered on any link since.
+    /// Only these gateways' connections can carry the streams that wait for the search.
+    pub(super) fn is_primary_or_standby(&self, core: &Core, gateway: PeerId) -> bool {
+        [self.directory.primary(), self.standby.gateway()].contains(&Some(gateway))
+            && core.has_established_member(gateway)
+    }
+
+    /// When the primary and the standby count as overdue: a link has had a probe timeout on an interface on which
+    /// the primary's is not healthy, and neither has answered on any link since.
     fn compute_overdue_time(&self, core: &Core) -> Instant {
         let (now, links) = (core.context.now, &core.context.links);
         let Some(primary) = self
@@ -105,7 +115,7 @@ impl Client {
         };
         let list_connected = || {
             let links = links.iter().map(|(_, link)| link);
-            links.filter(|link| core.has_established_member(link.peer()))
+            links.filter(|link| self.is_primary_or_standby(core, link.peer()))
         };
         let is_unanswered = |time: Instant| {
             list_connected().all(|link| {

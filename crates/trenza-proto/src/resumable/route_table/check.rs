@@ -24,8 +24,10 @@ const ANSWER_MARGIN: Duration = Duration::from_millis(200);
 const SILENCE_MARGIN: Duration = Duration::from_millis(150);
 /// An idle link's own probes are answered less than this far apart.
 const IDLE_ANSWER_INTERVAL: Duration = Duration::from_millis(800);
-/// A route with a fault loses this long after another has won the comparison.
-const GRACE_PERIOD: Duration = Duration::from_millis(60);
+/// After another route has won, one with a fault has this long and half of the answer's lateness, since
+/// after an outage of the links both recover at about the same time.
+const GRACE_PERIOD: RangeInclusive<Duration> =
+    Duration::from_millis(60)..=Duration::from_millis(300);
 /// The grace period of a slow route, in which a queue can drain.
 const QUEUE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a silence, and any other fault, must last before a gateway that reports a queue is probed.
@@ -240,7 +242,14 @@ impl RouteCheck {
                 }
                 (winner.route?, time + QUEUE_GRACE_PERIOD)
             }
-            (Some((winner, time)), Some(_)) => (winner.route?, time + GRACE_PERIOD),
+            (Some((winner, time)), Some(_)) => {
+                let lateness = winner
+                    .probe
+                    .get_latency()
+                    .saturating_sub(get_capped_rtt(self.hop));
+                let grace = (*GRACE_PERIOD.start() + lateness / 2).min(*GRACE_PERIOD.end());
+                (winner.route?, time + grace)
+            }
             (None, Some(Fault::Silent)) if new_route.is_some_and(|new| new != route) => {
                 (new_route?, now)
             }
