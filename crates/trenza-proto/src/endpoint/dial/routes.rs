@@ -114,6 +114,14 @@ impl Client {
             let dial = &mut self.dials.active[position];
             let is_retry =
                 |attempt: &Attempt| attempt.gateway == request.gateway && attempt.follows_echo;
+            // The primary or the standby that this dial excludes may have changed since its start.
+            if let (Purpose::Standby, Targets::Only(gateways)) = (dial.purpose, &mut dial.targets)
+                && self.standby.gateway().is_none()
+                && !self.directory.is_primary_node(request.gateway)
+                && !gateways.contains(&request.gateway)
+            {
+                gateways.push(request.gateway);
+            }
             if matches!(
                 dial.purpose,
                 Purpose::Application | Purpose::Search | Purpose::Standby | Purpose::Placement

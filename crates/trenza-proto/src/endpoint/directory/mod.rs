@@ -417,6 +417,13 @@ impl Directory {
         })
     }
 
+    pub(super) fn has_any_handshake_since(&self, time: Instant) -> bool {
+        let mut handshakes = self
+            .list_ids()
+            .flat_map(|id| &self.candidates[id].handshakes);
+        handshakes.any(|(_, latest)| *latest >= time)
+    }
+
     pub(super) fn get_instance(&self, gateway: PeerId) -> Option<u64> {
         Some(self.candidates[gateway].instance?.0)
     }

@@ -48,6 +48,8 @@ pub(super) struct FailoverMonitor {
     /// For each class.
     inflow: [InflowMeter; Class::ALL.len()],
     has_checked_addresses: bool,
+    /// Whether an address that may be the gateway's is answering a handshake.
+    has_answered_check: bool,
     next_size_check: Instant,
 }
 
@@ -123,7 +125,9 @@ impl Client {
                 evidence: self.config.interfaces.iter().map(|_| None).collect(),
                 inflow: Default::default(),
                 has_checked_addresses: false,
+                has_answered_check: false,
             });
+            self.repeat_interrupted_check(core, &mut monitor);
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
             (core.context.links.peers)
                 .update_peer(gateway, |peer| peer.is_suspected = comparison.is_suspected);
@@ -172,6 +176,20 @@ impl Client {
             self.gateways[gateway].monitor = Some(monitor);
         }
         deadline.min(self.advance_search(core, needs_search, echo_interfaces))
+    }
+
+    /// An address check that was answered and then lost its handshake has shown nothing, so no verdict follows it.
+    fn repeat_interrupted_check(&self, core: &Core, monitor: &mut FailoverMonitor) {
+        let is_answered = (self.list_interfaces())
+            .any(|(interface, _)| self.dials.has_answered_address_check(core, interface));
+        let has_ended =
+            std::mem::replace(&mut monitor.has_answered_check, is_answered) && !is_answered;
+        // One repetition fits in the first timeouts. An address that never completes one must not prevent the verdict.
+        let is_early = core.context.now < monitor.start_time + 2 * FAILURE_TIMEOUT;
+        if has_ended && is_early && !self.directory.has_any_handshake_since(monitor.start_time) {
+            monitor.has_checked_addresses = false;
+            monitor.evidence.fill_with(|| None);
+        }
     }
 
     /// Probes `gateway` and the others on each interface on which it does not work, and records the answers.
