@@ -69,7 +69,13 @@ impl Client {
             return Instant::NEVER;
         }
         let mut prober = prober.unwrap_or_else(|| EchoProber {
-            next_request_time: now + START_DELAY,
+            // Streams wait for a demanded standby, so a reply has to make up for a lost Initial packet.
+            next_request_time: now
+                + if self.standby.is_demanded(now) {
+                    REQUEST_INTERVAL
+                } else {
+                    START_DELAY
+                },
             request_count: 0,
             requests: VecDeque::new(),
             replies: Vec::new(),

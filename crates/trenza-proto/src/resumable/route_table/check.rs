@@ -416,6 +416,13 @@ impl RouteCheck {
         attachments: &[Attachment<P>],
         comparison: &Comparison,
     ) -> bool {
+        // The attachments on the other routes open only after the comparison has started.
+        if self
+            .compared_fault
+            .is_some_and(|(_, start_time)| start_time == now)
+        {
+            return false;
+        }
         let mut has_working_link = matches!(self.compared_fault, Some((Fault::NotRelaying, _)))
             || self.hop.is_some_and(|hop| hop.is_suspected);
         for other in attachments.iter().filter(|each| each.route != self.route) {
