@@ -248,7 +248,12 @@ impl RouteCheck {
                     .get_latency()
                     .saturating_sub(get_capped_rtt(self.hop));
                 let grace = (*GRACE_PERIOD.start() + lateness / 2).min(*GRACE_PERIOD.end());
-                (winner.route?, time + grace)
+                // A gateway that has acknowledged for that long without relaying was not held up by the links.
+                let limit = match self.compared_fault {
+                    Some((Fault::NotRelaying, start_time)) => start_time + *GRACE_PERIOD.end(),
+                    _ => Instant::NEVER,
+                };
+                (winner.route?, limit.min(time + grace))
             }
             (None, Some(Fault::Silent)) if new_route.is_some_and(|new| new != route) => {
                 (new_route?, now)
