@@ -17,7 +17,7 @@ use crate::config::{AnyConfig, Name, Role, TlsFiles};
 use crate::routing;
 use crate::status::describe_expiry;
 
-pub fn run<const HAS_BACKEND: bool>(path: &Path) -> Result<()> {
+pub fn run(path: &Path) -> Result<()> {
     let describe = || path.display().to_string();
     let config = AnyConfig::load(path)?;
     let tunnel = routing::build_options(&config);
@@ -35,15 +35,15 @@ pub fn run<const HAS_BACKEND: bool>(path: &Path) -> Result<()> {
             (config.tls, config.state_directory, Role::Vehicle)
         }
         AnyConfig::Connector(config) => (config.tls, config.state_directory, Role::Connector),
-        AnyConfig::Gateway(_) if !HAS_BACKEND => {
-            bail!("{}: a gateway's file needs the full program", describe())
-        }
         AnyConfig::Gateway(config) => {
             config.load_ticket_secret().with_context(describe)?;
             config.ensure_features().with_context(describe)?;
-            (config.upload_store.iter())
-                .try_for_each(trenza_upload::ensure_store_support)
-                .with_context(describe)?;
+            // The condition keeps the S3 client out of the vehicle's program.
+            if !cfg!(feature = "vehicle-only") {
+                (config.upload_store.iter())
+                    .try_for_each(trenza_upload::ensure_store_support)
+                    .with_context(describe)?;
+            }
             (config.tls, config.state_directory, Role::Gateway)
         }
     };

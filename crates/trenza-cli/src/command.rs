@@ -69,15 +69,7 @@ enum Command {
 
 /// Runs the subcommand that the process's arguments name, and prints its error.
 pub fn run_command_line() -> ExitCode {
-    report_result(run_command::<true>(Arguments::parse().command))
-}
-
-/// Like [`run_command_line`], but links only the subcommands that a vehicle needs.
-pub fn run_vehicle_command_line() -> ExitCode {
-    report_result(run_command::<false>(Arguments::parse().command))
-}
-
-fn report_result(result: Result<()>) -> ExitCode {
+    let result = run_command(Arguments::parse().command);
     let is_log_writable = daemon::flush_log();
     match result {
         Ok(()) => ExitCode::SUCCESS,
@@ -90,7 +82,7 @@ fn report_result(result: Result<()>) -> ExitCode {
     }
 }
 
-fn run_command<const HAS_BACKEND: bool>(command: Command) -> Result<()> {
+fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Gateway(_)
         | Command::Connector(_)
@@ -98,7 +90,7 @@ fn run_command<const HAS_BACKEND: bool>(command: Command) -> Result<()> {
         | Command::Cert(_)
         | Command::Demo(_)
         | Command::Emulate(_)
-            if !HAS_BACKEND =>
+            if cfg!(feature = "vehicle-only") =>
         {
             bail!("this program is built for vehicles; that subcommand needs the full program")
         }
@@ -114,7 +106,7 @@ fn run_command<const HAS_BACKEND: bool>(command: Command) -> Result<()> {
         Command::Cert(arguments) => cert::run(&arguments),
         Command::Enrol(arguments) => run_on_main_thread(enrol::run(&arguments)),
         Command::Tunnel(command) => routing::run(&command),
-        Command::Check(argument) => check::run::<HAS_BACKEND>(&argument.config),
+        Command::Check(argument) => check::run(&argument.config),
         Command::Demo(arguments) => demo::run(arguments),
         Command::Emulate(arguments) => emulate::run(arguments),
         Command::Completions { shell } => {

@@ -82,7 +82,9 @@ impl AnyConfig {
     /// Reads the file at `path` as the role that its keys indicate.
     pub fn load(path: &Path) -> Result<Self> {
         let table: toml::Table = read_toml(path)?;
-        if table.contains_key("node_id") {
+        if cfg!(feature = "vehicle-only") {
+            AgentConfig::load(path).map(Self::Agent)
+        } else if table.contains_key("node_id") {
             GatewayConfig::load(path).map(Self::Gateway)
         } else if table.contains_key("listen") {
             let config = ConnectorConfig::load(path).map(Self::Connector);

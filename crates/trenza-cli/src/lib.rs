@@ -21,4 +21,4 @@ mod send_command;
 mod status;
 mod store_command;
 
-pub use command::{run_command_line, run_vehicle_command_line};
+pub use command::run_command_line;
