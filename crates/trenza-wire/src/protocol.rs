@@ -2,6 +2,7 @@
 
 mod control;
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -259,6 +260,12 @@ impl Stream {
             .context("the connection has reached its limit of open streams")??;
         write_message(&mut send, request).await?;
         Ok(Self { send, receive })
+    }
+
+    /// Gives the bytes for `service` their own credit, for a stream whose reader may pause.
+    pub fn assign_credit(&mut self, service: &Name) {
+        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(service.as_str());
+        self.send.set_credit_group((hash as u16).max(1));
     }
 
     /// Aborts both halves with the code of `refusal`.

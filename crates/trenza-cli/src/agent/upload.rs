@@ -150,6 +150,8 @@ async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) ->
         mut receive,
     } = run_while_connected(client, Stream::open(&lease.connection, &request)).await??;
     send.set_class(trenza::Class::Bulk);
+    // A frozen store must not use up the credit of the forwards.
+    send.set_credit_group(u16::MAX);
     let header_length = send.written_offset();
     let (client_reader, client_writer) = client.split();
     let progress = Mutex::new(ProgressWriter {

@@ -277,6 +277,9 @@ impl Session {
     async fn serve_service(&self, request: Box<Request>, stream: &mut Stream) -> Result<()> {
         let (name, class) = request.get_target().context(Refusal::InvalidRequest)?;
         self.apply_class(stream, class);
+        if matches!(*request, Request::Tcp { .. }) {
+            stream.assign_credit(name);
+        }
         let _token =
             (!matches!(*request, Request::Session { .. })).then(|| self.node.flows.token());
         let origin = self.find_origin(class)?;

@@ -13,6 +13,7 @@ mod migration;
 mod outages;
 mod programs;
 mod selection;
+mod shared_connections;
 mod sites;
 mod stops;
 mod upgrade;

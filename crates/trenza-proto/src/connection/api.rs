@@ -182,6 +182,11 @@ impl ConnectionRef<'_> {
         self.connection.streams.set_stream_class(id, class);
     }
 
+    /// Makes the stream share its credit in the peer's reserve only with those of the same `group`.
+    pub fn set_credit_group(&mut self, id: StreamId, group: u16) {
+        self.connection.streams.set_credit_group(id, group);
+    }
+
     /// Resets the stream with `reset_code` unless all of it is acknowledged by `deadline`.
     pub fn set_stream_deadline(&mut self, id: StreamId, deadline: Instant, reset_code: u64) {
         self.connection

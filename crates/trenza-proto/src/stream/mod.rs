@@ -4,6 +4,7 @@ mod budget;
 mod coalescing;
 mod control;
 mod credit;
+mod credit_groups;
 mod deadline;
 mod frames;
 mod map;

@@ -67,6 +67,7 @@ pub(super) struct SendHalf {
     pub buffer: SendBuffer,
     pub credit: SendCredit,
     pub class: Class,
+    pub credit_group: u16,
     /// When to reset the stream. `NEVER` is no deadline.
     deadline: Deadline,
     /// The error code and the cause of a reset. Boxed, because most streams have none.

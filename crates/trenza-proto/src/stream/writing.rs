@@ -25,8 +25,14 @@ impl Streams {
             }
             return Err(WriteError::Blocked);
         }
-        let credit_room =
-            (budget.credit_room(half.class)).max(budget.get_reserve_room(half, initial_window));
+        let credit_room = match (budget.credit_room(half.class))
+            .max(budget.get_reserve_room(half, initial_window))
+        {
+            0 => self.compute_group_room(id),
+            room => room,
+        };
+        let half = &mut self.table.get_mut(id).ok_or(WriteError::ClosedStream)?.send;
+        let budget = &mut self.budget;
         let length = (data.len() as u64)
             .min(stream_room)
             .min(credit_room)

@@ -147,6 +147,12 @@ impl SendStream {
             .update(|connection, _| connection.set_stream_class(self.id, class));
     }
 
+    /// Every stream starts in group 0. If the peer has a `connection_window_reserve`, each group may
+    /// have 4 MiB unread there, however much the paused readers of other groups hold.
+    pub fn set_credit_group(&mut self, group: u16) {
+        (self.connection).update(|connection, _| connection.set_credit_group(self.id, group));
+    }
+
     /// Marks a stream that stays open with little or no data. Unlike a transfer, it keeps no backup
     /// link off standby.
     pub fn mark_idle(&mut self) {

@@ -96,6 +96,7 @@ impl Forward {
         socket.keep_input(PLAIN_STREAM_WINDOW);
         let open = Box::pin(self.dialer.open_stream(&lease.connection, &request));
         let mut stream = open.await.map_err(Failure::unsent)?;
+        stream.assign_credit(&self.config.service);
         feed_flow.record_stream(Some(&lease.connection));
         let _token = self.plain_streams.token();
         let relay = relay_socket(socket, &mut stream.send, &mut stream.receive, feed_flow);

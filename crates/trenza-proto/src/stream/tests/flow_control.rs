@@ -209,3 +209,23 @@ fn paused_streams_at_the_stream_limit_block_no_other_with_a_reserve() {
     let events = client.take_events();
     assert!((paused_ids.iter()).all(|id| events.contains(&StreamEvent::Writable(*id))));
 }
+
+#[test]
+fn paused_streams_leave_another_group_its_whole_window() {
+    let config = TransportConfig {
+        connection_window_reserve: 48 << 20,
+        ..TransportConfig::default()
+    };
+    let [mut client, mut server] = create_peers(&config);
+    let mut open_and_fill = |group| {
+        let id = client.open(Class::Standard);
+        client.streams.set_credit_group(id, group);
+        transfer_until_blocked(&mut client, &mut server, id)
+    };
+    let paused_lengths = [1; 100].map(&mut open_and_fill);
+    assert_eq!(paused_lengths[99], 16 << 10);
+    let mut expected = [512 << 10; 10];
+    expected[8..].fill(16 << 10);
+    assert_eq!([2; 10].map(&mut open_and_fill), expected);
+    assert_eq!(open_and_fill(0), 512 << 10);
+}
