@@ -8,7 +8,7 @@ ENTRIES = [
     create_check("credentials.check_expired_gateway_with_unset_clock", "the gateway's stated time is trusted", strict=True),
     create_regression("credentials.check_dial_to_address_from_vehicle"),
     create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead"),
-    create_check("resets.check_new_node_id_in_copied_directory", "the original may be alive"),
+    create_regression("resets.check_new_node_id_in_copied_directory"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
 ]
 # fmt: on

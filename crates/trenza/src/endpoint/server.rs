@@ -104,8 +104,9 @@ fn start_server(
     let mut endpoints: Vec<_> = (0..proto_config.worker_count)
         .map(|index| proto::Endpoint::new_server(proto_config.clone(), index, rand::random()))
         .collect();
-    let process_record = (config.state_directory.as_deref())
-        .and_then(|directory| register_server(&mut endpoints, directory, config.node_id));
+    let process_record = (config.state_directory.as_deref()).and_then(|directory| {
+        register_server(&mut endpoints, directory, config.node_id, config.listen)
+    });
     endpoints
         .iter_mut()
         .for_each(proto::Endpoint::enable_feed_queue);
