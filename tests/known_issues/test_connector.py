@@ -9,6 +9,7 @@ ENTRIES = [
     create_regression("connectors.check_crash_beside_another_connector"),
     create_regression("connectors.check_feed_through_crash_of_only_connector"),
     create_regression("connectors.check_rejecting_filter_before_two_gateways"),
+    create_regression("connectors.check_rejecting_filter_without_liveness_port"),
     create_regression("connectors.check_message_during_connector_outage"),
     create_regression("connectors.check_rejecting_filter_beside_another_connector"),
 ]

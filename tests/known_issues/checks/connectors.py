@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from flows import wait_until
+from relay import Link
 from testbed import (
     CONNECTOR_PORT,
     Daemon,
@@ -105,9 +106,18 @@ def assert_streams_use_third_gateway(connector_count: int, verdict: str) -> None
     connections = [testbed.open_connection(service) for service in services]
     time.sleep(3)
     host = find_active_connector(testbed).config["listen"].split(":")[0]
-    group_ids = ", ".join(
-        str(gateway.group_id) for gateway in testbed.rank_gateways()[:2]
+    assert_streams_survive_filter(
+        connections, host, testbed.rank_gateways()[:2], verdict
     )
+
+
+def assert_streams_survive_filter(
+    connections: list[tuple[socket.socket, socket.socket]],
+    host: str,
+    gateways: list[Daemon],
+    verdict: str,
+) -> None:
+    group_ids = ", ".join(str(gateway.group_id) for gateway in gateways)
     add_filter_rule(
         "output", f"meta skgid {{ {group_ids} }} ip daddr {host} ct mark set 1"
     )
@@ -130,6 +140,25 @@ def check_rejecting_filter_before_two_gateways(has_trigger: bool) -> None:
 def check_rejecting_filter_beside_another_connector(has_trigger: bool) -> None:
     """They do so too if those two gateways reach another connector of the service."""
     assert_streams_use_third_gateway(2, "reject" if has_trigger else "drop")
+
+
+def check_rejecting_filter_without_liveness_port(has_trigger: bool) -> None:
+    """A stream continues through the only one of eight gateways that gets no ICMP errors, although no TCP connection shows that its connector lives."""
+    testbed = Testbed([SERVICE], gateway_count=8, is_started=False)
+    host = testbed.connectors[0].config["listen"].split(":")[0]
+    if has_trigger:
+        drop_packets(f"ip daddr {host} ip protocol tcp")
+    for daemon in testbed.connectors + testbed.gateways:
+        daemon.start_process()
+    testbed.start_agent([Link(60)])
+    connection = testbed.open_connection(SERVICE)
+    time.sleep(3)
+    # An agent dials only its best four gateways at its start.
+    [unused, *_] = [
+        each for each in testbed.gateways if not each.get_status()["vehicles"]
+    ]
+    others = [each for each in testbed.gateways if each is not unused]
+    assert_streams_survive_filter([connection], host, others, "reject")
 
 
 def check_message_during_connector_outage(has_trigger: bool) -> None:

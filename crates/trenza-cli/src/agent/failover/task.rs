@@ -18,7 +18,7 @@ use super::Failover;
 use super::inquiry::{Action, Inquiry, Route};
 use crate::config::ClassName;
 
-/// How many further gateways are tried once a fault is known to spare some.
+/// How many further gateways are tried once a fault is known to spare some, or may do so.
 const MAX_SEARCH_LENGTH: usize = 8;
 
 pub struct WatchTask {
@@ -135,7 +135,8 @@ impl WatchTask {
             Some(report)
                 if route == Route::Further
                     && report.state != ConnectorState::Answering
-                    && self.inquiry.is_fault_partial()
+                    // A filter can cause ICMP errors at any number of gateways.
+                    && (self.inquiry.is_fault_partial() || report.state == ConnectorState::PortClosed)
                     && self.tried_gateways.len() < MAX_SEARCH_LENGTH =>
             {
                 self.tried_gateways.extend(connection.gateway());
