@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex, Weak};
 use tokio_util::task::AbortOnDropHandle;
 use trenza::Connection;
 use trenza::resumable::{Client, SessionId};
+use trenza_wire::control::ConnectorState;
 use trenza_wire::protocol::InstanceId;
 
 use self::task::WatchTask;
@@ -36,7 +37,21 @@ pub struct InstanceWatch {
     pub instance: InstanceId,
     /// The sessions in which streams have been opened since the latest failure.
     sessions: Arc<Mutex<HashSet<SessionId>>>,
+    reports: Reports,
     _task: AbortOnDropHandle<()>,
+}
+
+/// What each gateway has last said of one process.
+type Reports = Arc<Mutex<Vec<(Connection, ConnectorState)>>>;
+
+impl InstanceWatch {
+    /// Whether a gateway has reported its silence, and none that the vehicle reaches hears it.
+    pub fn is_silent(&self) -> bool {
+        let reports = self.reports.lock().unwrap();
+        let mut reached = reports.iter().filter(|(each, _)| !each.is_stalled());
+        (reached.clone()).any(|(_, state)| matches!(state, ConnectorState::Silent { .. }))
+            && reached.all(|(_, state)| *state != ConnectorState::Answering)
+    }
 }
 
 impl Failover {
@@ -76,12 +91,18 @@ impl Failover {
         watches.retain(|_, watch| watch.strong_count() > 0);
         let watch = watches.get(&instance).and_then(Weak::upgrade);
         let watch = watch.unwrap_or_else(|| {
-            let sessions = Arc::default();
-            let task = WatchTask::new(Arc::clone(self), instance, Arc::clone(&sessions));
+            let (sessions, reports) = (Arc::default(), Reports::default());
+            let task = WatchTask::new(
+                Arc::clone(self),
+                instance,
+                Arc::clone(&sessions),
+                Arc::clone(&reports),
+            );
             let _task = AbortOnDropHandle::new(tokio::spawn(task.run()));
             Arc::new(InstanceWatch {
                 instance,
                 sessions,
+                reports,
                 _task,
             })
         });

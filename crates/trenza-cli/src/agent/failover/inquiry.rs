@@ -154,6 +154,11 @@ impl Inquiry {
         self.gateways.insert(route, gateway);
     }
 
+    /// What the gateway of `route` has last reported.
+    pub fn get_state(&self, route: Route) -> Option<ConnectorState> {
+        self.gateways.get(&route)?.get_state()
+    }
+
     pub fn remove_gateway(&mut self, route: Route) {
         self.take_gateway(route);
     }

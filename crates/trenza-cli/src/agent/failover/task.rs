@@ -14,8 +14,8 @@ use trenza::{Connection, GatewayId};
 use trenza_wire::control::{Capability, ConnectorReport, ConnectorState, Message};
 use trenza_wire::protocol::{ControlStream, InstanceId, Request, Stream};
 
-use super::Failover;
 use super::inquiry::{Action, Inquiry, Route};
+use super::{Failover, Reports};
 use crate::config::ClassName;
 
 /// How many further gateways are tried once a fault is known to spare some, or may do so.
@@ -25,6 +25,7 @@ pub struct WatchTask {
     failover: Arc<Failover>,
     instance: InstanceId,
     sessions: Arc<Mutex<HashSet<SessionId>>>,
+    reports: Reports,
     inquiry: Inquiry,
     gateways: HashMap<Route, Gateway>,
     sender: mpsc::Sender<Input>,
@@ -54,6 +55,7 @@ impl WatchTask {
         failover: Arc<Failover>,
         instance: InstanceId,
         sessions: Arc<Mutex<HashSet<SessionId>>>,
+        reports: Reports,
     ) -> Self {
         let (sender, inputs) = mpsc::channel(1);
         Self {
@@ -61,6 +63,7 @@ impl WatchTask {
             failover,
             instance,
             sessions,
+            reports,
             gateways: HashMap::new(),
             sender,
             inputs,
@@ -101,6 +104,10 @@ impl WatchTask {
                 },
                 Some(()) = async { sleep_until(wake_time?).await; Some(()) } => {}
             }
+            let reports = (self.gateways.iter()).filter_map(|(route, each)| {
+                Some((each.connection.clone(), self.inquiry.get_state(*route)?))
+            });
+            *self.reports.lock().unwrap() = reports.collect();
             // The dial shares the time of the first queries, which must count as following it.
             let now = Instant::now();
             while let Some(action) = self.inquiry.poll_action(now) {

@@ -12,13 +12,14 @@ use anyhow::Result;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
-use trenza::resumable::ResumableId;
+use trenza::resumable::{ResumableId, Session};
 use trenza_forward::relay::tcp::{MESSAGE_TIMEOUT, ProgramSocket, ReadAheadBudget};
 use trenza_wire::backoff::Backoff;
 use trenza_wire::protocol::{InstanceId, Refusal, Request};
 
 use super::Forward;
 use super::feed::FeedFlow;
+use super::tcp::repeat_search;
 
 /// What a forward reads to find the FINs behind its clients' backlogs.
 const MAX_READ_AHEAD_LENGTH: usize = 8 << 20;
@@ -27,12 +28,16 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// The other messages follow the oldest once it has not been refused for this long. It exceeds a
 /// satellite's RTT.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Also the time in which a client that has just connected writes its message and closes.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The messages of one forward that wait for another attempt. Only the oldest is sent while the
 /// service refuses, so the cost of a refusing service does not grow with their number.
 pub(super) struct MessageQueue {
     /// Its waiters are the queue. It holds the start of the latest attempt that was not refused.
     turn: Mutex<Option<Instant>>,
+    /// Held by the oldest message that waits for a silent connector.
+    silence_lock: Mutex<()>,
     pub read_ahead: ReadAheadBudget,
 }
 
@@ -40,6 +45,7 @@ impl Default for MessageQueue {
     fn default() -> Self {
         Self {
             turn: Mutex::default(),
+            silence_lock: Mutex::default(),
             read_ahead: ReadAheadBudget::new(MAX_READ_AHEAD_LENGTH),
         }
     }
@@ -77,6 +83,32 @@ impl From<anyhow::Error> for Failure {
 }
 
 impl Forward {
+    /// Keeps a message from the silent connector of `session`. If that never returned, nobody could tell
+    /// whether it had delivered the message. Returns like [`find_session`](Self::find_session).
+    pub(super) async fn avoid_silent_connector(
+        &self,
+        socket: &ProgramSocket,
+        session: Session,
+    ) -> Result<Option<Session>> {
+        let deadline = Instant::now() + MESSAGE_TIMEOUT;
+        sleep(SILENCE_CHECK_INTERVAL).await;
+        // An open client's stream looks for a gateway that hears the connector, and fails in time.
+        if !socket.has_closed_message() {
+            return Ok(Some(session));
+        }
+        let _guard = self.messages.silence_lock.lock().await;
+        loop {
+            match repeat_search(socket, || self.find_session()).await? {
+                Some(session)
+                    if self.is_connector_silent(&session) && Instant::now() < deadline =>
+                {
+                    sleep(SILENCE_CHECK_INTERVAL).await;
+                }
+                session => return Ok(session),
+            }
+        }
+    }
+
     /// Sends the message of `socket` again with `relay`, after each failure that proves it undelivered.
     pub(super) async fn repeat_message<F: Future<Output = Result<(), Failure>>>(
         &self,

@@ -154,6 +154,11 @@ impl Forward {
         }
     }
 
+    pub(super) fn is_connector_silent(&self, session: &Session) -> bool {
+        let instance = session.label().try_into().map(InstanceId);
+        instance.is_ok_and(|each| self.failover.watch_instance(each, None).is_silent())
+    }
+
     /// The session for a new stream, or `None` if the gateway offers only plain streams.
     pub(super) async fn find_session(&self) -> Result<Option<Session>> {
         match timeout(ACQUIRE_TIMEOUT, self.wait_for_session()).await {

@@ -75,13 +75,20 @@ impl Forward {
         &self,
         socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
-        position: Option<OpenPosition>,
+        mut position: Option<OpenPosition>,
     ) -> Result<(), Failure> {
         // Boxed so that the task of an idle connection does not keep room for these futures.
         Box::pin(self.run_until_abort(socket, self.wait_for_coverage())).await?;
-        if let Some(session) = Box::pin(self.wait_for_route(socket, || self.find_session())).await?
-        {
-            Box::pin(socket.wait_for_turn(position)).await?;
+        let mut session = Box::pin(self.wait_for_route(socket, || self.find_session())).await?;
+        if session.is_some() {
+            Box::pin(socket.wait_for_turn(position.take())).await?;
+        }
+        if let Some(silent) = session.take_if(|each| self.is_connector_silent(each)) {
+            let avoid = self.avoid_silent_connector(socket, silent);
+            session = Box::pin(self.run_until_abort(socket, avoid)).await??;
+            Box::pin(socket.wait_for_turn(None)).await?;
+        }
+        if let Some(session) = session {
             feed_flow.record_stream(None);
             return self.relay_resumable_tcp(&session, socket, feed_flow).await;
         }

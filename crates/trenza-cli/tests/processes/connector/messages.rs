@@ -14,9 +14,9 @@ use trenza_testbed::{Service, Testbed, WAIT_TIMEOUT};
 use super::stops::{create_distant_testbed, restart_node};
 use super::{add_forward, start_connector_testbed};
 use crate::operations::{
-    assert_read_reset, generate_bytes, get_status, retry_interrupted, wait_until,
+    assert_read_reset, generate_bytes, get_status, retry_interrupted, wait_for_status, wait_until,
 };
-use crate::pauses::write_request;
+use crate::pauses::{pause_node, write_request};
 use crate::support::set_outages;
 
 fn connect(address: SocketAddr) -> TcpStream {
@@ -29,6 +29,19 @@ fn read_to_end(mut socket: TcpStream) -> Vec<u8> {
     let mut bytes = Vec::new();
     socket.read_to_end(&mut bytes).unwrap();
     bytes
+}
+
+/// Skips the empty connections with which a gateway probes a service that has refused.
+fn accept_message(listener: &TcpListener) -> std::io::Result<Vec<u8>> {
+    loop {
+        let mut bytes = Vec::new();
+        let result = retry_interrupted(|| listener.accept())?
+            .0
+            .read_to_end(&mut bytes);
+        if !bytes.is_empty() {
+            return result.map(|_| bytes);
+        }
+    }
 }
 
 fn count_dropped_messages(testbed: &Testbed) -> u64 {
@@ -59,12 +72,11 @@ fn check_refusing_service(mut testbed: Testbed, [forward, service]: [SocketAddr;
     let listener = TcpListener::bind(service).unwrap();
     let set_timeout = |timeout| SockRef::from(&listener).set_read_timeout(Some(timeout));
     set_timeout(WAIT_TIMEOUT).unwrap();
-    let mut received =
-        [(); 5].map(|()| read_to_end(retry_interrupted(|| listener.accept()).unwrap().0));
+    let mut received = [(); 5].map(|()| accept_message(&listener).unwrap());
     received.sort_by_key(Vec::len);
     assert!(received == messages);
     set_timeout(Duration::from_secs(4)).unwrap();
-    let error = retry_interrupted(|| listener.accept()).unwrap_err();
+    let error = accept_message(&listener).unwrap_err();
     assert_eq!(error.kind(), ErrorKind::WouldBlock);
     // The half-closed client counts, although it has seen its reset.
     assert_eq!(count_dropped_messages(&testbed), 1);
@@ -121,8 +133,7 @@ fn a_message_waits_until_any_gateway_has_its_service() {
     let config = toml! { services = [{ name = "extra", tcp = (service.to_string()) }] };
     testbed.gateways[1].merge_config(config).unwrap();
     testbed.gateways[1].send_signal(Signal::HUP).unwrap();
-    let (server, _) = retry_interrupted(|| listener.accept()).unwrap();
-    assert_eq!(read_to_end(server), b"message");
+    assert_eq!(accept_message(&listener).unwrap(), b"message");
 }
 
 #[test]
@@ -179,6 +190,25 @@ fn a_planned_stop_proves_that_messages_of_an_outage_were_not_delivered() {
         assert_eq!(messages, [&b"early"[..], b"late"]);
         assert_eq!(count_dropped_messages(&testbed), 0);
     }
+}
+
+/// A host that loses its power is silent first, and its connector leaves no record.
+#[test]
+fn a_message_is_not_sent_to_a_silent_connector_that_then_crashes() {
+    let mut testbed = start_connector_testbed(2, 1);
+    testbed.connect(0, Service::Records).unwrap();
+    pause_node(&testbed.connectors[0]);
+    for gateway in &testbed.gateways {
+        wait_for_status(gateway, "/connectors/0/state", "stalled");
+    }
+    sleep(Duration::from_secs(1));
+    let client = testbed.dial(0, Service::Records);
+    client.unwrap().write_all(b"message").unwrap();
+    sleep(Duration::from_secs(1));
+    testbed.connectors[0].kill();
+    testbed.connectors[0].start().unwrap();
+    let server = testbed.accept(Service::Records).unwrap();
+    assert_eq!(read_to_end(server), b"message");
 }
 
 /// The service has the message, and no report of that reaches the agent.

@@ -118,13 +118,17 @@ impl ProgramSocket {
     /// Whether the client may have written and closed, so that it would not see a reset. If not, the
     /// caller must reset it. Only on this host does a shutdown differ from a close.
     pub async fn check_for_message(&self, budget: &ReadAheadBudget) -> bool {
-        let addresses = self
-            .stream
-            .local_addr()
-            .ok()
-            .zip(self.stream.peer_addr().ok());
-        self.find_fin(budget).await
-            && !addresses.is_some_and(|(local, peer)| is_peer_open(local, peer))
+        self.find_fin(budget).await && !self.is_known_open()
+    }
+
+    /// Like [`check_for_message`](Self::check_for_message), but reads nothing, and so misses a hidden FIN.
+    pub fn has_closed_message(&self) -> bool {
+        self.has_complete_message() && !self.is_known_open()
+    }
+
+    fn is_known_open(&self) -> bool {
+        let addresses = (self.stream.local_addr().ok()).zip(self.stream.peer_addr().ok());
+        addresses.is_some_and(|(local, peer)| is_peer_open(local, peer))
     }
 
     /// Flow control can hold a FIN back, so this reads a backlog into the copy. One that exceeds
