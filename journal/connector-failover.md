@@ -28,7 +28,7 @@ Once a gateway has heard the connector during the fault, it gets 2 s for each an
 
 **A TCP connection tells a crash from a filter.** Their UDP and ICMP packets are identical, so a reset within a second and survival of a 3 s filter exclude each other without a further signal.
 An earlier entry rejected TCP because a filter can send a reset. That was wrong: a filter sends no FIN, and an idle connection gives it nothing to reject. The FIN counts only together with
-silence and a closed port, so an upgrade in place, which closes the socket and keeps the port, needs no special case. Where a firewall blocks the port, ICMP errors at all three gateways decide as before.
+silence and a closed port, so an upgrade in place, which closes the socket and keeps the port, needs no special case. Where a firewall blocks the port, ICMP errors decide, once up to eight further gateways have them too. With only three asked, a filter that spared one of eight gateways reset the stream in 3 of 4 positions of that gateway, and now does in none.
 
 | Not built | Reason |
 | --- | --- |

@@ -17,7 +17,31 @@ A client that has written and closed sees no reset. A rolling restart of connect
 
 The agent's own drain also accepts what waits in its listeners' queues: the kernel has already acknowledged those bytes.
 
+## One invariant for what remained
+
+Three losses were left: a service that refuses, a restart of both the connector and the gateway in one outage, and `realtime` messages towards a lost site. Each had its own path to a reset that nobody saw.
+Now the agent keeps a copy of a connection's first bytes, and **starts the stream again only on proof that no service got any of them; in doubt it stays with the same connector.**
+
+| Option | Result |
+| --- | --- |
+| The node keeps a refused message in its queue | Not built. The refusal can precede the FIN, no other gateway gets a chance, and the node's own stop loses it |
+| Code 3 as the proof | Wrong. It also ends a connection whose host has stopped acknowledging, after delivery. Code 9 is new, and a plain stream asks for it, since an agent of 0.4 changes its gateway only for 2 and 3 |
+| A commit from the agent before the connector delivers | Not built. It costs each connection a round trip, and a crash between the commit and its answer is as unknowable as before |
+| The connector logs each stream before its first byte | Not built. It would give proof after a crash of the process, though not of the host, and would put a disk write before each feed's first byte |
+| **The connector saves its sessions' used stream numbers at SIGTERM** | Chosen. It first refuses new streams and resets the unread ones under their locks, so the record stays true. Its successor announces the instance, and answers queries |
+| **A message outlasts a failover** | Chosen. The stream asks its application instead of failing, and the connector's stream numbers prevent a duplicate |
+| **No stream is opened into a known outage or silence** | Chosen after all. The wait has no timeout of its own, which answers the objection above, and the stop record covers the first second |
+| Every FIN counts as a close | Broke two tests in which a half-closed client expects its reset. On the agent's host, `sock_diag` shows whether the socket still has an inode. Elsewhere nothing does, and the client waits |
+| Any backlog counts as a close | An open client that had written 1 MB would wait 5 minutes. The agent reads up to 8 MiB ahead to find the FIN |
+
+Only the oldest refused message is retried, at most every 3 s, and the others follow once it has not been refused for 1 s.
+
 ## What remains
 
-An attachment that ends in any other way may have been relayed, so its stream still fails with its connector. That covers a connection that the old connector had seen before the outage, and one whose gateway connection is lost too.
-An upgrade in place has neither case.
+A message is in doubt if it has left for a connector that then crashes, or for a direct service's gateway that ends. The process may have written it to the service just before, and died before any report.
+The agent sees the same packets in both cases, and TCP gives the service no identifier by which to drop a second copy. The message is counted and logged.
+That window is the round trip, plus the time to notice a silence (0.3 s) or an outage (under 1 s).
+
+A planned stop of a direct service's gateway refuses the streams that wait there, but leaves no record for a vehicle that lost its coverage just after sending. A connector avoids that.
+
+**Tests.** `connector::messages`, `a_complete_message_waits_for_a_service_that_refuses`, `message_at_backend_restart_without_coverage`, `messages_at_site_loss`.

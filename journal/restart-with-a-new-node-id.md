@@ -20,5 +20,8 @@ The ranges cover a cloned machine that starts once with the original's `node_id`
 
 **Tests.** `crash::node_id`, which replays a captured packet to a copy and to a restart, and `a_node_with_a_new_node_id_resets_only_the_connections_of_its_predecessor`.
 They replace the expected failure `restart_with_new_node_id`, which failed in 3 of 3 runs before the fix and in none after it.
-`new_node_id_in_copied_directory` is the expected failure for the rest.
 `trenza-lab explore --first-seed 31000000 --count 800` had no failure with this fix and that of [confirmed gaps](ready-with-only-gaps-confirmed.md), without them, or at commit 6fe6360.
+
+**A copy on the same host.** The record now also has the writer's `listen`, boot ID, PID namespace and process ID. If the first three match and `kill(pid, 0)` gives ESRCH, the writer has ended, whichever file holds the record.
+`new_node_id_in_copied_directory` passes. Without `listen`, a copy of a killed connector at another address sent resets too, which was harmless but needless.
+After a reboot or on another host, a copy with a new `node_id` still equals the clone of a live node.
