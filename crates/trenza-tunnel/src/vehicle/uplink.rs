@@ -263,6 +263,7 @@ impl<O: StreamOpener> Uplink<O> {
                 self.change_hub(Some(hub));
             }
             None if now >= suspicion.probe_time => {
+                tracing::debug!("the tunnel's connector is overdue");
                 suspicion.probe_time = now + PROBE_INTERVAL;
                 // The active hub's probe passes a backlog of a lower class.
                 for pool in &mut self.pools {
@@ -293,7 +294,13 @@ impl<O: StreamOpener> Uplink<O> {
     }
 
     fn change_hub(&mut self, hub: Option<HubId>) {
-        self.change_count += u64::from(self.active_hub.is_some() && hub.is_some());
+        if self.active_hub.is_some() && hub.is_some() {
+            self.change_count += 1;
+            tracing::info!(
+                was_overdue = self.suspicion.is_some(),
+                "the tunnel changes its connector"
+            );
+        }
         (self.active_hub, self.suspicion) = (hub, None);
     }
 
