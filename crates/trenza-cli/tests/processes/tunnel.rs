@@ -1,6 +1,7 @@
 //! The IP tunnel, with unmodified programs on hosts in network namespaces.
 
 mod call;
+mod changes;
 mod faults;
 mod guide;
 mod isolation;
