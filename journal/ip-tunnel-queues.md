@@ -60,3 +60,20 @@ One transfer on veth links, in Gbit/s for each core of the gateway and the conne
 | A direct forward, up | 2.42 | 6.15 |
 
 None reaches the goal of 3.8. The larger window would let each stream of a slow vehicle hold 2 MiB in a gateway, and larger packets help only networks that pass them, so both stay as they are.
+
+## A stall at the start that was the load generator's
+
+With 240 vehicles of `site_loss` in the tunnel, flows read nothing for the first 17 to 24 s, although 12 vehicles passed. The agents inside the generator created their devices and routes on its threads,
+and each of those calls waits for the kernel's one routing lock. With only the commands and status flows, and no fault, one run each on four busy cores:
+
+| The agents start | The generator's worst lag, ms | Violations of the bound |
+| --- | --- | --- |
+| On the generator's threads | 1,890 | 1,748 |
+| **On blocking threads** | 86 | 0 |
+
+The second run also had a later build of the programs, and starting all 240 took it 14 s.
+
+## Where the time goes at a site's crash
+
+In `site_faults.toml`, the connector is overdue after 0.29 to 0.31 s, and the vehicle changes after 0.57 to 0.65 s, since its probe must also find another gateway. The first read follows at up to 0.95 s,
+or 1.13 s on an overloaded host, against a bound of 1.09. Only each flow's last segment is repeated, so TCP must first repair the others. Repeating every unconfirmed `realtime` segment should save those round trips, and is not built.

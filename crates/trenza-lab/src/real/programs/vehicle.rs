@@ -112,9 +112,13 @@ impl Vehicle {
         let links = links.into_iter().zip(plan.plan_links(self.index));
         let sources = links.enumerate().map(create_source).collect();
         application.sleep_until(uptime.start).await;
-        on_start(run_in(self.namespace.as_deref(), || {
-            start_agent(self.agent.config_path(), sources)
-        })?);
+        let (namespace, path) = (self.namespace.clone(), self.agent.config_path().to_owned());
+        let start = move || run_in(namespace.as_deref(), || start_agent(&path, sources));
+        // A tunnel's device and routes wait for a lock of the whole kernel, which must stall no other vehicle.
+        on_start(match plan.has_tunnel() {
+            true => tokio::task::spawn_blocking(start).await??,
+            false => start()?,
+        });
         wait_for_error(&mut self.start_flows(0)).await
     }
 
