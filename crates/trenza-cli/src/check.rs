@@ -22,6 +22,7 @@ pub fn run(path: &Path) -> Result<()> {
     let config = AnyConfig::load(path)?;
     let tunnel = routing::build_options(&config);
     let server_warning = crate::certificates::find_warning(&config);
+    let socket_warnings = config.list_socket_warnings();
     let (files, state_directory, role) = match config {
         AnyConfig::Agent(config) => {
             if config.spool_directory.is_some() {
@@ -60,6 +61,7 @@ pub fn run(path: &Path) -> Result<()> {
     for warning in list_warnings(&files, &state_directory)
         .into_iter()
         .chain(server_warning)
+        .chain(socket_warnings)
     {
         writeln!(stderr(), "warning: {warning}")?;
     }

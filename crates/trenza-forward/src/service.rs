@@ -39,11 +39,11 @@ use self::monitor::ServiceMonitor;
 pub use self::plain::PlainStreams;
 use self::proxy_header::encode_proxy_header;
 use self::reachability::wait_until_unreachable;
-use self::read_delay::ReadDelay;
 pub use self::snapshot::{RelaySocket, SocketSnapshot};
 use self::socket_limit::{SocketLimit, SocketPermit};
 pub use self::state_exchange::{export_states, import_states};
 pub use self::state_table::{StateSource, Topic};
+pub use crate::relay::dialer::{ServiceAddress, probe_unix_socket};
 use crate::relay::dialer::{ServiceDialer, UdpSources, WindowSlot, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::tcp::ProgramSocket;
@@ -154,9 +154,7 @@ impl Service {
         let has_message = may_hold_message(receive, origin.class);
         // Boxed so that the tasks of other classes keep no room for it.
         let monitor = (origin.class == ClassName::Realtime)
-            .then(|| ReadDelay::new(&socket.stream).ok())
-            .flatten()
-            .map(|delay| Box::pin(self.monitor.monitor_tcp_flow(&origin.vehicle, delay)));
+            .then(|| Box::pin(self.monitor.monitor_tcp_flow(&origin.vehicle, socket)));
         let result = tokio::select! {
             biased;
             result = tcp::relay(socket, send, receive) => result,

@@ -35,3 +35,12 @@ pub fn register_for_reading(socket: UdpSocket) -> io::Result<AsyncFd<UdpSocket>>
     // SAFETY: the socket owns its descriptor, and is never replaced.
     Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
 }
+
+/// Like [`register_for_reading`], for any socket and `interest`.
+pub fn register_socket(
+    socket: socket2::Socket,
+    interest: Interest,
+) -> io::Result<AsyncFd<socket2::Socket>> {
+    // SAFETY: the socket owns its descriptor, and is never replaced.
+    Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
+}

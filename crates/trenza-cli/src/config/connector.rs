@@ -53,6 +53,10 @@ impl Config for ConnectorConfig {
                 ("qlog_directory", self.qlog_directory.as_mut()),
             ],
         )?;
+        super::service::resolve_socket_paths(
+            directory,
+            self.services.iter_mut().map(|each| &mut each.0),
+        )?;
         self.tls.resolve(directory)
     }
 }

@@ -147,6 +147,11 @@ impl Config for GatewayConfig {
                 ("qlog_directory", self.qlog_directory.as_mut()),
             ],
         )?;
+        let services = self
+            .services
+            .iter_mut()
+            .filter_map(GatewayServiceConfig::as_direct_mut);
+        super::service::resolve_socket_paths(directory, services)?;
         self.tls.resolve(directory)
     }
 }

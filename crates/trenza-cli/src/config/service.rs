@@ -3,13 +3,15 @@
 use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use reqwest::Url;
 use serde::Deserialize;
+use trenza_forward::service::{ServiceAddress, probe_unix_socket};
 
-use super::{HostPort, Name, ServiceConfig, ensure_unique, select_protocol};
+use super::{HostPort, Name, ServiceConfig, ensure_unique, resolve_paths, select_protocol};
 
 /// Lets a pause of 1.5 s close nothing.
 const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -55,6 +57,56 @@ impl GatewayServiceConfig {
             Self::BehindConnectors(config) => &config.name,
         }
     }
+
+    pub fn as_direct_mut(&mut self) -> Option<&mut ServiceConfig> {
+        match self {
+            Self::Direct(config) => Some(config),
+            Self::BehindConnectors(_) => None,
+        }
+    }
+}
+
+/// Makes the `unix` paths of `services` relative to `directory`.
+pub(super) fn resolve_socket_paths<'a>(
+    directory: &Path,
+    services: impl Iterator<Item = &'a mut ServiceConfig>,
+) -> Result<()> {
+    for service in services {
+        if let ServiceAddress::Unix(path) = &mut service.address {
+            resolve_paths(directory, [("services.unix", Some(&mut *path))])?;
+            ensure!(
+                std::os::unix::net::SocketAddr::from_pathname(&path).is_ok(),
+                "key services.unix: {path:?} must have at most 107 bytes, and no NUL"
+            );
+        }
+    }
+    Ok(())
+}
+
+impl super::AnyConfig {
+    /// The Unix sockets to which this user cannot connect now. Their services may start later.
+    pub fn list_socket_warnings(&self) -> Vec<String> {
+        let services = match self {
+            Self::Agent(_) => Vec::new(),
+            Self::Connector(config) => config.list_services().collect(),
+            Self::Gateway(config) => {
+                Vec::from_iter(config.services.iter().filter_map(|each| match each {
+                    GatewayServiceConfig::Direct(config) => Some(config),
+                    GatewayServiceConfig::BehindConnectors(_) => None,
+                }))
+            }
+        };
+        Vec::from_iter(services.into_iter().filter_map(|service| {
+            let ServiceAddress::Unix(path) = &service.address else {
+                return None;
+            };
+            let error = probe_unix_socket(path).err()?;
+            Some(format!(
+                "key services.unix: cannot connect to {}: {error}",
+                path.display()
+            ))
+        }))
+    }
 }
 
 #[derive(Deserialize)]
@@ -63,6 +115,7 @@ struct ServiceTable {
     name: Name,
     tcp: Option<HostPort>,
     udp: Option<HostPort>,
+    unix: Option<PathBuf>,
     reply_timeout_ms: Option<NonZeroU32>,
     connectors: Option<Vec<HostPort>>,
     failover_timeout_ms: Option<u32>,
@@ -122,7 +175,20 @@ impl ServiceTable {
     fn into_direct(self, address_keys: &str) -> Result<ServiceConfig> {
         let reply_timeout = self.parse_reply_timeout()?;
         self.parse_failover_timeout()?;
-        let (protocol, address) = select_protocol(self.tcp, self.udp, address_keys)?;
+        ensure!(
+            self.tcp.is_none() || self.unix.is_none(),
+            "exactly one of {address_keys} must be set"
+        );
+        ensure!(
+            self.unix.is_none() || self.source_addresses.is_empty(),
+            "source_addresses needs the key tcp or udp, and not unix"
+        );
+        let [tcp, udp] = [self.tcp, self.udp].map(|address| address.map(ServiceAddress::Network));
+        let (protocol, address) = select_protocol(
+            tcp.or(self.unix.map(ServiceAddress::Unix)),
+            udp,
+            address_keys,
+        )?;
         Ok(ServiceConfig {
             name: self.name,
             protocol,
@@ -144,7 +210,7 @@ impl TryFrom<ServiceTable> for DirectServiceConfig {
             "service \"{}\" has the key connectors, which only a gateway's services may have",
             table.name
         );
-        table.into_direct("tcp and udp").map(Self)
+        table.into_direct("tcp, udp and unix").map(Self)
     }
 }
 
@@ -154,11 +220,11 @@ impl TryFrom<ServiceTable> for GatewayServiceConfig {
     fn try_from(table: ServiceTable) -> Result<Self> {
         table.parse_reply_timeout()?;
         let failover_timeout = table.parse_failover_timeout()?;
-        let address_keys = "tcp, udp and connectors";
+        let address_keys = "tcp, udp, unix and connectors";
         let Some(connectors) = table.connectors else {
             return table.into_direct(address_keys).map(Self::Direct);
         };
-        if table.tcp.is_some() || table.udp.is_some() {
+        if table.tcp.is_some() || table.udp.is_some() || table.unix.is_some() {
             bail!("exactly one of {address_keys} must be set");
         }
         ensure!(

@@ -100,7 +100,11 @@ fn errors_name_the_file_the_key_and_the_value() {
 fn connectors_exclude_the_keys_of_a_direct_service() {
     let directory = tempfile::tempdir().unwrap();
     for (text, other_line, expected) in [
-        (GATEWAY, TCP_LINE, "exactly one of tcp, udp and connectors"),
+        (
+            GATEWAY,
+            TCP_LINE,
+            "exactly one of tcp, udp, unix and connectors",
+        ),
         (
             GATEWAY,
             "proxy_protocol = true",

@@ -16,7 +16,7 @@ mod selection;
 mod shared_connections;
 mod sites;
 mod stops;
-mod upgrade;
+pub mod upgrade;
 mod upgrade_faults;
 
 use std::net::SocketAddr;

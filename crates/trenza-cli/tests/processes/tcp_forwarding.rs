@@ -6,6 +6,7 @@ mod closed_senders;
 mod reloads;
 mod responses;
 mod retries;
+mod unix_services;
 mod urgent_data;
 
 use std::io::{Read, Write};

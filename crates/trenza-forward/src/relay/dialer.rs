@@ -7,10 +7,12 @@ mod host_probes;
 mod queue;
 mod sources;
 mod udp_status;
+mod unix;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -27,6 +29,8 @@ pub use self::dispatcher::WindowSlot;
 use self::host_probes::HostProbes;
 use self::sources::Sources;
 pub use self::sources::{bind_source, list_ephemeral_ports, list_spare_ports};
+use self::unix::UNIX_ADDRESS;
+pub use self::unix::probe_unix_socket;
 use super::udp::ports::UdpSource;
 pub use super::udp::ports::{PortLease, UdpSources};
 
@@ -37,10 +41,41 @@ const THREAD_COUNT: usize = 2;
 /// Vehicles are hashed to queues that take turns, so that one's burst delays few of the others.
 const QUEUE_COUNT: usize = 256;
 
+#[derive(Clone, Debug, PartialEq)]
+pub enum ServiceAddress {
+    Network(HostPort),
+    /// The path of a stream socket.
+    Unix(PathBuf),
+}
+
+impl ServiceAddress {
+    pub fn parse_port(&self) -> Option<u16> {
+        match self {
+            Self::Network(address) => address.parse_port(),
+            Self::Unix(_) => None,
+        }
+    }
+}
+
+impl std::fmt::Display for ServiceAddress {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Network(address) => address.fmt(formatter),
+            Self::Unix(path) => write!(formatter, "unix:{}", path.display()),
+        }
+    }
+}
+
+#[derive(Clone)]
+enum Target {
+    Network(Arc<AddressCache>),
+    Unix(Arc<Path>),
+}
+
 /// Clones share the service's resolved addresses and source ports.
 #[derive(Clone)]
 pub struct ServiceDialer {
-    addresses: Arc<AddressCache>,
+    target: Target,
     /// Only for UDP.
     pub destinations: Arc<Destinations>,
     host_probes: Arc<tokio::sync::Mutex<HostProbes>>,
@@ -53,12 +88,17 @@ pub struct ServiceDialer {
 impl ServiceDialer {
     /// With no `source_addresses` of the service's address family, the kernel chooses the source.
     pub fn new(
-        address: &HostPort,
+        address: &ServiceAddress,
         source_addresses: &[IpAddr],
         udp_sources: &Arc<UdpSources>,
     ) -> Self {
         Self {
-            addresses: Arc::new(AddressCache::new(address.clone())),
+            target: match address {
+                ServiceAddress::Network(name) => {
+                    Target::Network(Arc::new(AddressCache::new(name.clone())))
+                }
+                ServiceAddress::Unix(path) => Target::Unix(path.as_path().into()),
+            },
             destinations: Arc::default(),
             host_probes: Arc::default(),
             sources: Arc::new(Sources::new(source_addresses, udp_sources)),
@@ -99,7 +139,10 @@ impl ServiceDialer {
     }
 
     async fn resolve_addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        timeout(CONNECT_TIMEOUT, self.addresses.resolve()).await?
+        match &self.target {
+            Target::Network(addresses) => timeout(CONNECT_TIMEOUT, addresses.resolve()).await?,
+            Target::Unix(_) => Ok(vec![UNIX_ADDRESS]),
+        }
     }
 
     async fn attempt_udp(&self, vehicle_name: &str, address: SocketAddr) -> io::Result<UdpSource> {

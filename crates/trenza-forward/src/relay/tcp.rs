@@ -10,12 +10,14 @@ mod outbound;
 mod snapshot;
 mod socket;
 mod syn_counter;
+mod transport;
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -27,7 +29,7 @@ use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select};
 use socket2::{SockRef, Socket};
-use tokio::io::ReadBuf;
+use tokio::io::{Interest, ReadBuf};
 use trenza::PauseGuard;
 use trenza_linux::listener::create_tcp_socket;
 pub use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
@@ -40,6 +42,7 @@ use self::outbound::State;
 pub use self::snapshot::TcpSnapshot;
 use self::socket::Directions;
 pub use self::socket::{ClientTable, ProgramSocket};
+pub use self::transport::Transport;
 use super::stream::{ByteReceiver, ByteSender, confirm_stream};
 
 /// Ends a stream whose sender's program has closed, and so cannot take the bytes that came for it.
@@ -55,6 +58,8 @@ const MESSAGE_LENGTH: usize = 1024;
 const MAX_DISCARDED_LENGTH: usize = 64 << 20;
 /// Longest delay between two checks of a socket whose last bytes wait for their reader.
 const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A Unix service that has read its last byte has this long to see that the end is no abort.
+const END_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// The delay between two checks of a stream whose bytes precede a reset.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// The delay between the answer to a ping and the next ping, while bytes precede a reset.
@@ -146,6 +151,9 @@ async fn report_answers(socket: &ProgramSocket, peer: &PauseGuard) -> Infallible
 async fn close_socket(socket: &ProgramSocket, outbound_result: Result<()>) -> Result<()> {
     if outbound_result.is_ok() {
         SockRef::from(&socket.stream).set_linger(None)?;
+    } else if socket.stream.is_unix() {
+        // The close tells the service that its client has gone, and looks like an abort.
+        Box::pin(wait_for_last_read(socket)).await;
     }
     // After both shutdowns the socket is always ready, so there is no event to wait for.
     let mut backoff = Backoff::new(MAX_CLOSE_CHECK_INTERVAL);
@@ -156,6 +164,21 @@ async fn close_socket(socket: &ProgramSocket, outbound_result: Result<()>) -> Re
             (State::Open, _) | (State::Closed, Inbound::Closed) => return outbound_result,
             _ => return Err(io::Error::from(ErrorKind::ConnectionReset).into()),
         }
+    }
+}
+
+/// Waits until a Unix service has read every byte and has had time for the end, or has closed.
+async fn wait_for_last_read(socket: &ProgramSocket) {
+    let mut backoff = Backoff::new(MAX_CLOSE_CHECK_INTERVAL);
+    let wait_for_read = async {
+        while count_unacknowledged_bytes(socket.as_raw_fd()).unwrap_or(0) > 0 {
+            backoff.sleep().await;
+        }
+        tokio::time::sleep(END_CHECK_DELAY).await;
+    };
+    tokio::select! {
+        () = wait_for_read => {}
+        _ = discard_output(socket, |_| false) => {}
     }
 }
 
@@ -173,19 +196,25 @@ async fn run_outbound(
     socket.remove_filter();
     if result.is_err() {
         // Boxed so that the task of an idle connection keeps no room for it.
-        Box::pin(discard_output(socket)).await?;
+        Box::pin(discard_output(socket, |each| {
+            each.inbound == Inbound::ShutDown
+        }))
+        .await?;
     }
     Ok(result)
 }
 
-/// Reads until the inbound direction has ended, since a program that cannot write may stop reading.
-async fn discard_output(socket: &ProgramSocket) -> Result<()> {
+/// Reads until `is_finished` holds, since a program that cannot write may stop reading.
+async fn discard_output(
+    socket: &ProgramSocket,
+    is_finished: fn(&Directions) -> bool,
+) -> Result<()> {
     let mut discarded_length = 0;
     while discarded_length <= MAX_DISCARDED_LENGTH {
         tokio::select! {
             biased;
-            () = socket.wait_until(|each| each.inbound == Inbound::ShutDown) => return Ok(()),
-            result = socket.stream.readable() => result?,
+            () = socket.wait_until(is_finished) => return Ok(()),
+            result = socket.stream.wait_for_readiness(Interest::READABLE) => result?,
         }
         match read_message(socket) {
             Some(message) if message.is_empty() => return Ok(()),
@@ -360,7 +389,7 @@ fn poll_transfer_backlog(
         _ => return Poll::Ready(Ok(None)),
     };
     socket.update(|each| each.record_input(&chunk.filled()[..length]));
-    // With MSG_TRUNC, TCP discards the bytes instead of copying them (tcp(7)).
+    // With MSG_TRUNC, TCP discards the bytes instead of copying them (tcp(7)). A Unix socket ignores it.
     let discarded_length =
         SockRef::from(&socket.stream).recv_with_flags(&mut storage[..length], libc::MSG_TRUNC)?;
     Poll::Ready(match discarded_length == length {
@@ -446,7 +475,7 @@ async fn write_remainder(
 ) -> Result<()> {
     let write = async {
         while socket.inspect(|each| !each.unwritten_bytes.is_empty()) {
-            socket.stream.writable().await?;
+            socket.stream.wait_for_space().await?;
             wait_for_permission(socket, receive, guard).await?;
             let chunk = socket.update(|each| std::mem::take(&mut each.unwritten_bytes));
             let length = socket.write_bytes(&chunk);

@@ -13,7 +13,7 @@ use tokio::net::{TcpSocket, lookup_host};
 use trenza_wire::values::{Name, Protocol};
 
 use super::Services;
-use crate::service::ServiceConfig;
+use crate::service::{ServiceAddress, ServiceConfig, probe_unix_socket};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -32,6 +32,9 @@ impl Services {
 }
 
 async fn probe_addresses(config: &ServiceConfig) -> io::Result<()> {
+    if let ServiceAddress::Unix(path) = config.address.clone() {
+        return tokio::task::spawn_blocking(move || probe_unix_socket(&path)).await?;
+    }
     let addresses = lookup_host(config.address.to_string()).await?;
     let probes = Vec::from_iter(addresses.map(|address| Box::pin(probe_port(config, address))));
     if probes.is_empty() {

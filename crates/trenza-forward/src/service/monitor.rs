@@ -14,12 +14,14 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use trenza_wire::control::{ServiceState, Subject};
 use trenza_wire::status::ServiceCondition;
-use trenza_wire::values::{HostPort, Name};
+use trenza_wire::values::Name;
 
 use super::queue_delay::QueueDelay;
 use super::read_delay::ReadDelay;
 use super::state_table::{Publisher, StateSource};
 use super::{DelayNotice, DelayNotices, NOTICE_INTERVAL, Vehicle, health};
+use crate::relay::dialer::ServiceAddress;
+use crate::relay::tcp::ProgramSocket;
 use crate::relay::udp::ServiceSocket;
 use crate::service::ServiceConfig;
 
@@ -42,7 +44,7 @@ pub enum Measurement {
 
 pub struct ServiceMonitor {
     name: Name,
-    address: HostPort,
+    address: ServiceAddress,
     subject: Subject,
     notices: Arc<DelayNotices>,
     conditions: Mutex<Conditions>,
@@ -136,8 +138,9 @@ impl ServiceMonitor {
     }
 
     /// Runs beside the relay of a connection. One that ends before the first sample costs nothing.
-    pub async fn monitor_tcp_flow(&self, vehicle: &Vehicle, mut delay: ReadDelay) -> Infallible {
-        let take_sample = || (delay.take_sample(Instant::now()), NOTICE_INTERVAL);
+    pub async fn monitor_tcp_flow(&self, vehicle: &Vehicle, socket: &ProgramSocket) -> Infallible {
+        let mut delay = ReadDelay::default();
+        let take_sample = || (delay.take_sample(Instant::now(), socket), NOTICE_INTERVAL);
         self.monitor_flow(vehicle, take_sample).await
     }
 

@@ -26,6 +26,11 @@ pub async fn wait_until_unreachable(
     class: ClassName,
     has_message: bool,
 ) -> io::Error {
+    if socket.stream.is_unix() {
+        // The connection is in the accept queue, and its host cannot fall silent.
+        drop(slot);
+        return std::future::pending().await;
+    }
     let Some(mut slot) = slot else {
         return wait_for_silence(socket, class).await;
     };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trenza::resumable::StreamSnapshot;
 use trenza_wire::values::{Name, Protocol};
 
-use super::{Origin, Service, ServiceConfig, Services};
+use super::{Origin, Service, ServiceAddress, ServiceConfig, Services};
 use crate::relay::stream::{ByteReceiver, ByteSender};
 use crate::relay::tcp::{ProgramSocket, TcpSnapshot};
 use crate::relay::udp::{ServiceSocket, UdpSnapshot};
@@ -69,7 +69,7 @@ impl Services {
                 &ServiceConfig {
                     name: name.clone(),
                     protocol,
-                    address: address.to_string().try_into()?,
+                    address: ServiceAddress::Network(address.to_string().try_into()?),
                     reply_timeout: None,
                     proxy_protocol: false,
                     source_addresses: Vec::new(),

@@ -13,7 +13,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use futures_util::future::OptionFuture;
-use tokio::net::TcpStream;
 use trenza::Connection;
 use trenza_forward::relay::stream::ByteSender;
 use trenza_forward::relay::udp::DeadlineExceeded;
@@ -213,7 +212,7 @@ impl Forward {
         OptionFuture::from(store.flatten()).await;
     }
 
-    pub(super) fn track_tcp_flow(&self, socket: &TcpStream) -> FeedFlow<'_> {
+    pub(super) fn track_tcp_flow(&self, socket: &impl AsRawFd) -> FeedFlow<'_> {
         self.track_flow(Input::Socket(SocketInput::new(socket.as_raw_fd())))
     }
 

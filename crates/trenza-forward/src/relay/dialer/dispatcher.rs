@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
+use socket2::Socket;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout};
@@ -15,9 +16,10 @@ use trenza_linux::descriptors::{Priority, check_descriptor};
 
 use super::queue::{Attempt, AttemptResult, ConnectionQueue, Failure};
 use super::sources::Sources;
-use super::{CONNECT_TIMEOUT, ServiceDialer, hash_name};
+use super::unix::connect_unix;
+use super::{CONNECT_TIMEOUT, ServiceDialer, Target, hash_name};
 use crate::relay::stream::StreamPosition;
-use crate::relay::tcp::{MESSAGE_TIMEOUT, read_tcp_info};
+use crate::relay::tcp::{MESSAGE_TIMEOUT, Transport, read_tcp_info};
 
 /// The resolution of the queue's timers.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -29,7 +31,7 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const TCP_SYN_SENT: u8 = 2;
 
 struct Waiter {
-    connection: oneshot::Sender<(std::net::TcpStream, WindowSlot)>,
+    connection: oneshot::Sender<(Socket, WindowSlot)>,
     failure: Option<oneshot::Sender<io::Error>>,
 }
 
@@ -124,7 +126,7 @@ impl ServiceDialer {
         priority: Priority,
         report_overload: impl Fn(bool) + Send + 'static,
         has_message: impl FnOnce() -> bool,
-    ) -> io::Result<(TcpStream, WindowSlot)> {
+    ) -> io::Result<(Transport, WindowSlot)> {
         let (connection_sender, connection) = oneshot::channel();
         let (failure_sender, failure) = oneshot::channel();
         let waiter = Waiter {
@@ -156,7 +158,7 @@ impl ServiceDialer {
             Some(error) = wait_for_failure => return Err(error),
         };
         check_priority(&socket, priority)?;
-        Ok((TcpStream::from_std(socket)?, slot))
+        Ok((Transport::register(socket)?, slot))
     }
 
     async fn serve_queue(self, report_overload: impl Fn(bool)) {
@@ -212,9 +214,27 @@ impl ServiceDialer {
         predecessor: impl Future<Output = ()>,
     ) -> io::Result<()> {
         let address = attempt.address;
-        let socket = self.start_connection("", Priority::Realtime, address).await;
-        predecessor.await;
-        let connection = async { self.wait_for_handshake(socket?, address).await }.await;
+        let connection = match &self.target {
+            Target::Network(addresses) => {
+                let socket = self.start_connection("", Priority::Realtime, address).await;
+                predecessor.await;
+                let connection = async { self.wait_for_handshake(socket?, address).await }.await;
+                if matches!(connection, Ok(Some(_))) {
+                    addresses.promote_address(address);
+                }
+                connection.map(|each| each.map(|(socket, rtt)| (socket.into(), rtt)))
+            }
+            Target::Unix(path) => {
+                let path = Arc::clone(path);
+                let connection = self.open_socket("", move |_| connect_unix(&path)).await;
+                predecessor.await;
+                if matches!(connection, Ok(None)) {
+                    // The kernel has no event for room in an accept queue.
+                    sleep(CHECK_INTERVAL).await;
+                }
+                connection.map(|each| each.map(|socket| (socket, Duration::ZERO)))
+            }
+        };
         let result = match connection {
             Ok(Some((_, rtt))) => AttemptResult::Connected { rtt },
             Ok(None) => AttemptResult::Dropped,
@@ -226,7 +246,6 @@ impl ServiceDialer {
             && let Some((vehicle, waiter)) =
                 dispatcher.access_queue(|queue| queue.pop_waiter(attempt))
         {
-            self.addresses.promote_address(address);
             let mut slot = WindowSlot {
                 dispatcher,
                 address,

@@ -76,7 +76,7 @@ impl HostProbes {
 impl ServiceDialer {
     /// Each UDP flow runs this, and one at a time looks the name up and sends the probes for all.
     pub async fn probe_hosts(&self) -> Infallible {
-        if self.addresses.parse_literal().is_some() {
+        if !matches!(&self.target, super::Target::Network(name) if name.parse_literal().is_none()) {
             return std::future::pending().await;
         }
         let mut probes = self.host_probes.lock().await;

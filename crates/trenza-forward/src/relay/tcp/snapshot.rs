@@ -9,15 +9,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
 use trenza::resumable::StreamSnapshot;
 
-use super::ProgramSocket;
 use super::inbound::Inbound;
 use super::outbound::{Reset, State};
+use super::{ProgramSocket, Transport};
 use crate::relay::TrafficCounters;
 
-/// Stands for the address of a socket that has been reset, for which Linux reports none.
+/// Stands for the address of a socket that has been reset, for which Linux reports none, or of a Unix socket.
 const UNKNOWN_ADDRESS: (Ipv4Addr, u16) = (Ipv4Addr::UNSPECIFIED, 1);
 
 #[derive(Debug, Deserialize, Serialize)]
@@ -89,7 +88,7 @@ impl ProgramSocket {
         snapshot: &TcpSnapshot,
         counters: &Arc<TrafficCounters>,
     ) -> io::Result<Arc<Self>> {
-        let socket = Self::for_service(TcpStream::from_std(descriptor.into())?, counters);
+        let socket = Self::for_service(Transport::register(descriptor.into())?, counters);
         socket.update(|each| {
             each.read_length = snapshot.read_length;
             if let Some(check) = &mut each.input_check {
@@ -107,7 +106,7 @@ impl ProgramSocket {
         });
         if let Some(cause) = &snapshot.reset {
             let reset = Reset {
-                has_fin: socket.has_fin(),
+                has_fin: *cause == ResetCause::Close || socket.has_fin(),
                 has_segment_in_flight: *cause == ResetCause::Close,
                 has_exchanged_data: matches!(
                     cause,

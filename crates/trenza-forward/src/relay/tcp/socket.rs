@@ -24,6 +24,7 @@ use super::input_check::InputCheck;
 use super::input_copy::InputCopy;
 use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
 use super::syn_counter::{SegmentCounts, SynCounter};
+use super::transport::Transport;
 use crate::relay::TrafficCounters;
 use crate::relay::open_order::OpenPosition;
 
@@ -38,7 +39,7 @@ const STALL_DELAY: Duration = Duration::from_millis(750);
 /// The connection to a client or a service. Only one task may wait for it.
 pub struct ProgramSocket {
     /// Only the relay may read, write or take its error.
-    pub stream: TcpStream,
+    pub stream: Transport,
     pub(super) counters: Arc<TrafficCounters>,
     role: Role,
     directions: Mutex<Directions>,
@@ -71,19 +72,23 @@ impl Directions {
 }
 
 impl ProgramSocket {
-    pub fn for_service(stream: TcpStream, counters: &Arc<TrafficCounters>) -> Arc<Self> {
-        Self::new(stream, counters, Role::Service, Inbound::Unconfirmed)
+    pub fn for_service(stream: Transport, counters: &Arc<TrafficCounters>) -> Arc<Self> {
+        let inbound = if stream.is_unix() {
+            Inbound::Open
+        } else {
+            Inbound::Unconfirmed
+        };
+        Self::new(stream, counters, Role::Service, inbound)
     }
 
     fn new(
-        stream: TcpStream,
+        stream: Transport,
         counters: &Arc<TrafficCounters>,
         role: Role,
         inbound: Inbound,
     ) -> Arc<Self> {
-        let input_check = (role == Role::Service)
-            .then(|| InputCheck::for_service(&stream))
-            .flatten();
+        let input_check =
+            (stream.as_tcp().filter(|_| role == Role::Service)).and_then(InputCheck::for_service);
         Arc::new(Self {
             stream,
             counters: Arc::clone(counters),
@@ -198,7 +203,7 @@ impl ProgramSocket {
         if self.role == Role::Client {
             // The socket is not registered for urgent data, so this interest is ready only at a FIN
             // or a reset. Unlike a read, it sees the FIN behind bytes that the stream cannot take.
-            let _ = self.stream.ready(Interest::PRIORITY).await;
+            let _ = self.stream.wait_for_readiness(Interest::PRIORITY).await;
             // A delayed ACK would make the client repeat its FIN, which counts like a SYN.
             let _ = SockRef::from(&self.stream).set_tcp_quickack(true);
             if let Some(info) = self.read_info() {
@@ -220,14 +225,14 @@ impl ProgramSocket {
                     let _ = self.update_filter(&info);
                 }
                 // Boxed so that the task of an idle connection keeps no room for it.
-                let wait_for_error = || self.stream.ready(Interest::ERROR);
+                let wait_for_error = || self.stream.wait_for_readiness(Interest::ERROR);
                 if (Box::pin(timeout(delay, wait_for_error())).await).is_ok() {
                     break;
                 }
                 delay = SEGMENT_CHECK_INTERVAL;
             }
         }
-        let _ = self.stream.ready(Interest::ERROR).await;
+        let _ = self.stream.wait_for_readiness(Interest::ERROR).await;
         self.record_reset();
     }
 
@@ -297,14 +302,17 @@ impl ProgramSocket {
         let now = Instant::now();
         self.update(|each| {
             each.outbound.handle_progress(now);
-            if let Some(check) = &mut each.input_check {
-                check.handle_output(now, &self.stream);
+            if let Some((check, stream)) = each.input_check.as_mut().zip(self.stream.as_tcp()) {
+                check.handle_output(now, stream);
             }
         });
     }
 
     /// Call it after any error of the socket. Linux keeps the received bytes readable.
     pub(super) fn record_reset(&self) {
+        if self.stream.is_unix() {
+            return self.record_unix_close(true);
+        }
         let unacknowledged_length = self.count_unacknowledged_bytes();
         let reset = self.read_info().map_or_else(Reset::default, |info| Reset {
             has_fin: self.has_fin(),
@@ -325,9 +333,30 @@ impl ProgramSocket {
         });
     }
 
+    /// A Unix socket has an error only if its peer has closed with unread input. Any other close is
+    /// a clean end, which a write finds.
+    fn record_unix_close(&self, has_unread_input: bool) {
+        let reset = Reset {
+            has_fin: !has_unread_input,
+            has_segment_in_flight: true,
+            has_exchanged_data: true,
+            may_have_unread_input: has_unread_input,
+            ..Reset::default()
+        };
+        self.update(|each| {
+            each.outbound.handle_reset(Instant::now(), &reset);
+            each.inbound
+                .handle_reset(if has_unread_input { u64::MAX } else { 0 });
+        });
+    }
+
     /// Whether the program has sent a FIN. After a reset, a read reports the end without one too.
     /// The kernel counts a FIN as one received byte.
     pub(super) fn has_fin(&self) -> bool {
+        if self.stream.is_unix() {
+            return self
+                .inspect(|each| each.has_forwarded_fin || each.outbound.state() == State::Closed);
+        }
         (self.read_info())
             .is_some_and(|info| info.tcpi_bytes_received > self.count_received_bytes())
     }
@@ -345,12 +374,13 @@ impl ProgramSocket {
 
     /// After a failure, counts and logs the bytes of a program that may not learn of their loss.
     pub fn report_dropped_message(&self, service: &str, error: &anyhow::Error) {
-        let Some(info) = self.read_info() else {
-            return;
+        let has_input = match (self.read_info(), self.stream.get_charged_bytes()) {
+            (Some(info), _) => info.tcpi_data_segs_out > 0,
+            (_, Some(charged_bytes)) => charged_bytes > 0,
+            _ => return,
         };
         let (is_reset, is_stream_empty) =
             self.inspect(|each| (each.inbound.is_reset(), each.is_stream_empty));
-        let has_input = info.tcpi_data_segs_out > 0;
         let may_have_closed = self.has_fin() || (is_reset && has_input);
         // The other relay acknowledges a request before it has a connection to the service.
         let is_delivered = is_stream_empty
@@ -377,6 +407,9 @@ impl ProgramSocket {
         match &result {
             Ok(_) => self.update(|each| each.inbound.handle_write()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(error) if self.stream.is_unix() && error.kind() == ErrorKind::BrokenPipe => {
+                self.record_unix_close(!matches!(self.stream.take_error(), Ok(None)));
+            }
             Err(_) => self.record_reset(),
         }
         result.unwrap_or(0)
@@ -385,9 +418,7 @@ impl ProgramSocket {
     /// Writes bytes that precede those of the stream. A new socket takes them at once.
     pub fn write_header(&self, header: &[u8]) -> io::Result<()> {
         if !header.is_empty() {
-            if SockRef::from(&self.stream).send_with_flags(header, libc::MSG_NOSIGNAL)?
-                < header.len()
-            {
+            if self.stream.send_bytes(header)? < header.len() {
                 return Err(ErrorKind::WriteZero.into());
             }
             self.update(|each| each.inbound.handle_write());
@@ -423,20 +454,23 @@ impl ProgramSocket {
         })
     }
 
+    /// A write to a Unix socket goes straight to its peer's queue.
     pub(super) fn count_unacknowledged_bytes(&self) -> u64 {
-        count_unacknowledged_bytes(self.as_raw_fd()).unwrap_or(0)
+        (self.stream.as_tcp()).map_or(0, |stream| {
+            count_unacknowledged_bytes(stream.as_raw_fd()).unwrap_or(0)
+        })
     }
 
     fn count_unread_bytes(&self) -> u64 {
         count_unread_bytes(self.as_raw_fd()).unwrap_or(0)
     }
 
-    fn count_received_bytes(&self) -> u64 {
+    pub(crate) fn count_received_bytes(&self) -> u64 {
         self.inspect(|each| each.read_length) + self.count_unread_bytes()
     }
 
     fn read_info(&self) -> Option<libc::tcp_info> {
-        read_tcp_info(self.as_raw_fd()).ok()
+        read_tcp_info(self.stream.as_tcp()?.as_raw_fd()).ok()
     }
 }
 
@@ -455,8 +489,7 @@ impl AsRawFd for ProgramSocket {
 impl StreamSink for ProgramSocket {
     fn try_write(&self, bytes: &[u8]) -> usize {
         // The runtime's record of the socket's readiness would cost a cache miss.
-        let result = SockRef::from(&self.stream).send_with_flags(bytes, libc::MSG_NOSIGNAL);
-        let length = result.unwrap_or(0);
+        let length = self.stream.send_bytes(bytes).unwrap_or(0);
         self.counters.record_received_bytes(length);
         length
     }
@@ -485,7 +518,12 @@ impl ClientTable {
             self.0.reserve(self.0.len());
         }
         let key = (stream.local_addr().ok(), client);
-        let socket = ProgramSocket::new(stream, counters, Role::Client, Inbound::Open);
+        let socket = ProgramSocket::new(
+            Transport::Tcp(stream),
+            counters,
+            Role::Client,
+            Inbound::Open,
+        );
         let previous = self.0.insert(key, Arc::downgrade(&socket));
         if let Some(previous) = previous.as_ref().and_then(Weak::upgrade) {
             previous.update(|each| each.outbound.handle_port_reuse());

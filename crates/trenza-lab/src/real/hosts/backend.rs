@@ -57,7 +57,7 @@ fn start_services(
     let _context = Box::leak(Box::new(runtime)).enter();
     Ok((
         application,
-        Services::start(application, host)?,
+        Services::start(application, host, settings.programs.unix_services)?,
         events_path,
     ))
 }

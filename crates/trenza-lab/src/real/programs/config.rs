@@ -212,7 +212,13 @@ fn add_services(node: &mut Node, services: &Services) -> Result<()> {
             entry.insert(protocol.to_string(), address.to_string().into());
             entry
         });
-    node.merge_config(toml! { services = (Vec::from_iter(entries)) })
+    let sockets = (services.socket_paths.iter()).map(|(name, path)| {
+        toml! {
+            name = (name.as_str())
+            unix = (path.display().to_string())
+        }
+    });
+    node.merge_config(toml! { services = (Vec::from_iter(entries.chain(sockets))) })
 }
 
 fn describe_forward(plan: &Plan, (address, flow): &(SocketAddr, Flow)) -> Option<Table> {

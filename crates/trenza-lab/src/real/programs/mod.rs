@@ -55,6 +55,10 @@ pub struct ProgramOptions {
     /// Gives each flow a forward, and so a QUIC connection, of its own, instead of each traffic profile.
     #[arg(long, requires = "programs")]
     pub forward_per_flow: bool,
+    /// Gives the TCP flows' services Unix sockets.
+    #[arg(long, requires = "programs")]
+    #[serde(default)]
+    pub unix_services: bool,
     /// The `trenza` executable [default: beside this one].
     #[arg(long, requires = "programs")]
     pub program: Option<PathBuf>,

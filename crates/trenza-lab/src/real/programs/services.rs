@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use itertools::Itertools;
 use nix::sys::socket::{setsockopt, sockopt};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, UnixSocket};
 use tokio::task::JoinSet;
 use tokio_util::task::TaskTracker;
 use trenza::io::{SocketOptions, UdpIo};
@@ -65,6 +66,9 @@ pub enum ServiceHost {
 pub struct Services {
     /// Those that a program forwards to, by name.
     pub addresses: BTreeMap<String, (Protocol, SocketAddr)>,
+    /// Those on Unix sockets, by name.
+    pub socket_paths: BTreeMap<String, PathBuf>,
+    socket_directory: Option<tempfile::TempDir>,
     udp_ports: Vec<u16>,
     listeners: JoinSet<Result<()>>,
     connections: TaskTracker,
@@ -72,9 +76,15 @@ pub struct Services {
 
 impl Services {
     /// Starts the services of `host` on the current runtime.
-    pub fn start(application: &'static Application, host: ServiceHost) -> Result<Self> {
+    pub fn start(
+        application: &'static Application,
+        host: ServiceHost,
+        uses_unix_sockets: bool,
+    ) -> Result<Self> {
         let mut services = Self {
             addresses: BTreeMap::new(),
+            socket_paths: BTreeMap::new(),
+            socket_directory: uses_unix_sockets.then(tempfile::tempdir).transpose()?,
             udp_ports: Vec::new(),
             listeners: JoinSet::new(),
             connections: TaskTracker::new(),
@@ -95,6 +105,13 @@ impl Services {
                 }
                 _ => continue,
             };
+            if let (Protocol::Tcp, Some(directory)) = (protocol, &services.socket_directory) {
+                let path = directory.path().join(&name);
+                (services.start_unix(application, &path, connected))
+                    .with_context(|| format!("cannot start service {name}"))?;
+                services.socket_paths.insert(name, path);
+                continue;
+            }
             let address = services.start_service(application, protocol, (ip, 0).into(), connected);
             let address = address.with_context(|| format!("cannot start service {name}"))?;
             services.addresses.insert(name, (protocol, address));
@@ -184,6 +201,28 @@ impl Services {
             }
         });
         Ok(address)
+    }
+
+    fn start_unix(
+        &mut self,
+        application: &'static Application,
+        path: &std::path::Path,
+        connected: EventKind,
+    ) -> Result<()> {
+        let socket = UnixSocket::new_stream()?;
+        socket.bind(path)?;
+        let (listener, connections) = (socket.listen(LISTEN_BACKLOG)?, self.connections.clone());
+        self.listeners.spawn(async move {
+            loop {
+                let (socket, _) = listener.accept().await.context("a service cannot accept")?;
+                connections.spawn(tcp::serve_connection(
+                    application,
+                    socket,
+                    connected.clone(),
+                ));
+            }
+        });
+        Ok(())
     }
 
     fn start_udp(

@@ -8,13 +8,15 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::mem::MaybeUninit;
 use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use anyhow::{Context, Result};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream};
+use nix::sys::socket::{MsgFlags, send};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::{TcpSocket, TcpStream, UnixStream};
 use trenza::receipt::{RECEIPT_LENGTH, ReceiptDecoder};
 
 use super::application::Application;
@@ -29,6 +31,44 @@ use crate::workload::receipts::ReceiptSchedule;
 /// The least time between two connections of one flow.
 const REDIAL_DELAY: Time = 100 * MILLISECOND;
 const CHUNK_BYTES: usize = 64 << 10;
+
+/// A TCP connection, or a service's Unix socket.
+pub trait ApplicationSocket: AsyncRead + AsyncWrite + Unpin + Send + Sync {
+    fn set_options(&self) -> io::Result<()>;
+    fn wait_for_input(&self) -> impl Future<Output = io::Result<()>> + Send;
+    /// Whether the end of file that a read has returned is an abort.
+    fn is_aborted(&self) -> bool;
+}
+
+impl ApplicationSocket for TcpStream {
+    fn set_options(&self) -> io::Result<()> {
+        self.set_nodelay(true)?;
+        // The end of this process must reach the peer as a reset too.
+        self.set_zero_linger()
+    }
+
+    fn wait_for_input(&self) -> impl Future<Output = io::Result<()>> + Send {
+        self.readable()
+    }
+
+    fn is_aborted(&self) -> bool {
+        false
+    }
+}
+
+impl ApplicationSocket for UnixStream {
+    fn set_options(&self) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn wait_for_input(&self) -> impl Future<Output = io::Result<()>> + Send {
+        self.readable()
+    }
+
+    fn is_aborted(&self) -> bool {
+        send(self.as_raw_fd(), &[], MsgFlags::MSG_NOSIGNAL).is_err()
+    }
+}
 
 /// One end of a flow. The vehicle keeps its end from one connection to the next.
 struct FlowEnd {
@@ -76,7 +116,7 @@ pub async fn run_client(
 /// Serves one connection to a service, and records `connected` once its header has arrived.
 pub async fn serve_connection(
     application: &'static Application,
-    mut socket: TcpStream,
+    mut socket: impl ApplicationSocket,
     connected: EventKind,
 ) {
     let mut bytes = [0; Header::LENGTH];
@@ -123,17 +163,15 @@ impl FlowEnd {
 
     async fn transfer_payload(
         &mut self,
-        mut socket: TcpStream,
+        mut socket: impl ApplicationSocket,
         is_sender: bool,
     ) -> io::Result<Infallible> {
-        socket.set_nodelay(true)?;
-        // The end of this process must reach the peer as a reset too.
-        socket.set_zero_linger()?;
+        socket.set_options()?;
         let Err(error) = match is_sender {
             true => self.send_payload(&mut socket).await,
             false => self.receive_payload(&mut socket).await,
         };
-        if error.kind() == ErrorKind::UnexpectedEof {
+        if error.kind() == ErrorKind::UnexpectedEof && !socket.is_aborted() {
             let description = "clean end of a connection that no application ended";
             self.application
                 .record_integrity_error(self.flow.id, description.into());
@@ -141,9 +179,12 @@ impl FlowEnd {
         Err(error)
     }
 
-    async fn send_payload(&mut self, socket: &mut TcpStream) -> io::Result<Infallible> {
+    async fn send_payload(
+        &mut self,
+        socket: &mut impl ApplicationSocket,
+    ) -> io::Result<Infallible> {
         let (application, flow, attempt) = (self.application, &self.flow, self.attempt);
-        let (mut reader, mut writer) = socket.split();
+        let (mut reader, mut writer) = tokio::io::split(socket);
         let mut offset = self.offset;
         let read_receipts = async {
             // A read that does not fill this buffer saves the call that would find the socket empty.
@@ -177,7 +218,10 @@ impl FlowEnd {
         }
     }
 
-    async fn receive_payload(&mut self, socket: &mut TcpStream) -> io::Result<Infallible> {
+    async fn receive_payload(
+        &mut self,
+        socket: &mut impl ApplicationSocket,
+    ) -> io::Result<Infallible> {
         let (application, plan) = (self.application, &self.application.plan);
         // The sender may lack the receipt for what the previous connection delivered.
         let mut schedule = ReceiptSchedule::new(plan, &self.flow, 0);
@@ -185,7 +229,7 @@ impl FlowEnd {
         let (mut is_final_period, mut is_intact) = (false, true);
         loop {
             tokio::select! {
-                result = socket.readable() => result?,
+                result = socket.wait_for_input() => result?,
                 () = &mut final_period, if !is_final_period => is_final_period = true,
             }
             let now = application.clock.now();
@@ -205,7 +249,7 @@ impl FlowEnd {
     /// Reads and verifies without waiting, and returns whether there were any bytes.
     async fn read_available(
         &mut self,
-        socket: &mut TcpStream,
+        socket: &mut impl ApplicationSocket,
         is_intact: &mut bool,
     ) -> io::Result<bool> {
         let mut poll_read = |context: &mut std::task::Context| {

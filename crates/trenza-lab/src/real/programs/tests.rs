@@ -39,7 +39,7 @@ impl Backend {
         let _context = Box::leak(Box::new(tokio::runtime::Runtime::new().unwrap())).enter();
         Self {
             application,
-            services: Services::start(application, ServiceHost::Gateway(0)).unwrap(),
+            services: Services::start(application, ServiceHost::Gateway(0), false).unwrap(),
             directory,
         }
     }

@@ -1,0 +1,16 @@
+# Services on Unix sockets
+
+**Problem.** Writes to services were over half of a connector's CPU time, because a loopback write also runs TCP's receive path. A Unix socket avoids that, but has no reset.
+
+| How a service learns of an abort | Result |
+| --- | --- |
+| `ECONNRESET`, by a close with unread input | Not built: it needs a byte from the service, and a monitor's service may send none |
+| A trailer or a control message at a clean end | Not built: every service would have to parse it |
+| A clean end is a shutdown, and the relay closes only after the service | Kept. A killed process closes, so the safe answer needs no code to run |
+
+The relay is that of TCP, with the kernel's two facts in place of `TCP_INFO`: an error means a close with unread input, and `EPIPE` without one a clean close.
+
+**No registration for writes.** The kernel signals room after each read of the service (`unix_write_space`), which would be one event for each message. A blocked writer registers a copy of the descriptor instead.
+
+**The delay of a feed.** `SIOCOUTQ` gives the memory of the unread writes, and not their bytes. `sock_diag` has the bytes, but finds a Unix socket by a scan of all of them, so it was not used.
+The relay counts an upper bound of each write's memory, which makes the delay a lower bound.
