@@ -113,6 +113,11 @@ impl RouteCheck {
         self.view.is_some_and(|view| view.loss.is_some())
     }
 
+    /// Whether the route has neither lost nor a fault.
+    pub fn has_no_fault(&self) -> bool {
+        !self.has_loss() && self.fault_start.is_none()
+    }
+
     pub fn is_comparing(&self) -> bool {
         self.compared_fault.is_some()
     }

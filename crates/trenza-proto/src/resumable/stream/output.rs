@@ -78,9 +78,28 @@ impl<P> Stream<P> {
         output_timeout
             .min(lifetime_timeout)
             .min(retry_time)
-            .min(self.compute_check_time(now))
+            .min(self.compute_hop_check_time(now, pipes))
             .min(move_time.unwrap_or(Instant::NEVER))
             .min(self.discard_time.unwrap_or(Instant::NEVER))
+    }
+
+    /// When the attachments' probes and the route's check next read the hops' status.
+    fn compute_hop_check_time(&self, now: Instant, pipes: &mut impl Pipes<P>) -> Instant {
+        let mut time = self.compute_check_time(now);
+        if self.phase != Phase::Open {
+            return time;
+        }
+        let probes = || self.attachments.iter().map(|each| &each.probe);
+        if self.hedging != Hedging::Off && self.attachments.len() > 1 {
+            time = probes().fold(time, |time, each| time.min(each.next_timeout()));
+        }
+        let check = (self.router.as_ref()).and_then(|router| router.check.as_ref());
+        let awaits_only_hops = check.is_some_and(|check| check.has_no_fault())
+            && probes().all(|each| each.hop().is_some() && !each.has_request());
+        match awaits_only_hops {
+            true => pipes.defer_hop_check(time),
+            false => time,
+        }
     }
 
     /// Client: makes the next `transmit` of a reset stream replace its unanswered attachments.
@@ -330,9 +349,6 @@ impl<P> Stream<P> {
                 timeout = timeout
                     .min(attachment.report_time)
                     .min(self.compute_request_time(index));
-            }
-            if self.hedging != Hedging::Off && self.attachments.len() > 1 {
-                timeout = timeout.min(attachment.probe.next_timeout());
             }
         }
         let waiting_hedge = selection
