@@ -67,6 +67,11 @@ impl Rebalancing {
         self.phase = Phase::Waiting(core.context.now + delay);
     }
 
+    /// The application needs some time to ask for the standby that replaces the one it holds.
+    pub(super) fn start_handover(&mut self, now: Instant) {
+        self.handover_end = Some(now + HANDOVER_DURATION);
+    }
+
     /// Whether the standby connection must stay although the application does not hold it.
     pub(super) fn is_deciding(&self) -> bool {
         self.phase.has_candidate() || self.handover_end.is_some()
@@ -174,7 +179,7 @@ impl Client {
         if core.context.now < self.rebalancing.claim_end {
             return self.temporary.add_notification(core.context.now, handle);
         }
-        self.rebalancing.handover_end = Some(core.context.now + HANDOVER_DURATION);
+        self.rebalancing.start_handover(core.context.now);
         let directory = &self.directory;
         let is_in_site = |other: &PeerId| directory.is_same_site(*other, gateway);
         let is_worse = |other: PeerId| directory.get_rank(gateway) < directory.get_rank(other);

@@ -259,6 +259,11 @@ impl Client {
         if self.directory.is_primary_node(gateway) {
             return self.temporary.add_spare(core.context.now, handle);
         }
+        let previous =
+            (self.standby.current).and_then(|current| core.connections.get(current.handle));
+        if previous.is_some_and(|connection| connection.registration.is_held) {
+            self.rebalancing.start_handover(core.context.now);
+        }
         self.retire_standby(core);
         if let Some(connection) = core.connections.modify(handle) {
             connection.registration.is_standby = true;

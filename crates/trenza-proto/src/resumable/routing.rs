@@ -240,7 +240,8 @@ impl Router {
             return false;
         };
         // Only the route table gives up an attachment. The move's own handshakes make a busy one late.
-        let is_working = |attachment: &Attachment<P>| is_current(attachment) && attachment.is_established;
+        let is_working =
+            |attachment: &Attachment<P>| is_current(attachment) && attachment.is_established;
         if let Some(old) = attachments.iter_mut().find(|each| is_working(each))
             && !self.advance_handover(now, pipes, old, confirmed_position)
         {

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::get_last_activity;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::dial::{Purpose, Targets};
@@ -120,7 +121,7 @@ impl Client {
         let is_unanswered = |time: Instant| {
             list_connected().all(|link| {
                 // After a rebinding, a gateway sends a challenge before it acknowledges anything.
-                let is_heard = link.peer() != primary && link.health.last_received() > time;
+                let is_heard = link.peer() != primary && get_last_activity(link) > time;
                 !is_heard && !link.health.has_delivered_since(time)
             })
         };

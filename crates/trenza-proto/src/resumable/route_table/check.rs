@@ -245,7 +245,12 @@ impl RouteCheck {
                     self.end_comparison();
                     return None;
                 }
-                (winner.route?, time + QUEUE_GRACE_PERIOD)
+                // A queue that drains delivers acknowledgments. A dead gateway's probe timeout follows its last RTT.
+                let is_draining = self.hop.is_some_and(|hop| hop.silence < self.get_timeout());
+                (
+                    winner.route?,
+                    time + QUEUE_GRACE_PERIOD * u32::from(is_draining),
+                )
             }
             (Some((winner, time)), Some(_)) => {
                 let lateness = winner
