@@ -28,7 +28,18 @@ from under 250 ms to 680 ms. Only the variant without sites had been run. A prim
 
 Spreading the move out is worse, probably because two congestion controllers then share the modem for longer.
 
+## What the programs did differently
+
+A log of one agent showed the move's own handshakes making the old attachment late. The stream then skipped its pause and repeated its backlog, the modem's queue reached 290 ms,
+and the new link's window fell to a third of the rate for 0.8 s. The simulation does that less often, presumably because its bytes on the wire are 1.51 times the payload instead of 1.59.
+
+| Change | Simulated, ten seeds: median; range | Programs, first two upgrades, one run on a busy host | Kept |
+| --- | --- | --- | --- |
+| Two connections for each gateway, and one comparison | 426; 337 to 595 | 679 | |
+| A late attachment finishes its move | 364; 328 to 455 | 589 | Yes |
+| The next standby is dialled only after the move | 337; 327 to 420, but one crash took 1.2 s | 578 | No |
+
 ## Left
 
-The result is 337 to 443 ms on six seeds, against a goal of 400. One run of the programs on a busy host had 829 ms, which was not traced. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
+The goal of 400 ms is missed. The promoted standby is closed and dialled again, which costs a handshake, and stall probes can put the old attachment's last bytes on the satellite. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
 have arrived, which is a change on the wire.

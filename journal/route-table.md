@@ -14,7 +14,7 @@ In 880 directed runs with 1% loss, 742 passed the bound. A gateway that was star
 | A shared table; the probe is one stream's request for a report (chosen) | No change on the wire or at the acceptor. `docs/resumable-streams.md` has its stalls |
 | End-to-end probes of idle routes in the agent | Not used. By arithmetic, three packets twice a second are 1.3 GB a month against a budget of 700 MB. The link's probe checks the first hop, and the gateway reports the second. The library's default is to probe |
 
-The hedger stays for `realtime`. Only the acceptor can notice within 150 ms that a sparse downlink is late.
+[One comparison](one-comparison.md) later replaced the hedger's own rule. Hedging stays for `realtime`. Only the acceptor can notice within 150 ms that a sparse downlink is late.
 The verdict with its class shortfall, inflow meter and search stays too, because direct flows depend on it.
 
 ## Overload
@@ -43,4 +43,3 @@ On one of them, one downlink message of an otherwise idle stream passed its boun
 - The checker now holds feeds to the bound at node faults. In 1,000 random schedules with such faults, 21 failed with a first version of that rule, nearly all with several overlapping faults.
   In two traces, the search waited until a second link with a long RTT had failed, and the standby's gateway was dialled late. A sweep that starts at the failure of the fastest link was not tried.
 - A crash just after a pause of the standby still stalls a feed for 1.9 s. Counting a link as overdue despite a queue that only another gateway has reported gave 1.98 s, so that is not the cause, or not all of it.
-- A timeout that follows a past RTT of 5 s delays a hedge by 2 s (`crash_beside_a_long_rtt`).
