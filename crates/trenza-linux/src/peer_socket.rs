@@ -1,5 +1,6 @@
 //! Asks the kernel about the other end of a TCP connection or UDP flow within this host (sock_diag(7)).
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind, Read};
 use std::net::{IpAddr, SocketAddr};
 
@@ -118,12 +119,18 @@ pub fn find_local_interface(ip: IpAddr) -> Option<u32> {
 
 /// Returns a reply of at least [`ATTRIBUTES_OFFSET`] bytes.
 fn send_request(request: &[u8]) -> io::Result<Vec<u8>> {
+    thread_local! {
+        /// Opening and closing it costs more than a request. It is kept only with no reply pending.
+        static SOCKET: Cell<Option<Socket>> = const { Cell::new(None) };
+    }
     let protocol = Some(libc::NETLINK_SOCK_DIAG.into());
-    let mut socket = Socket::new(libc::AF_NETLINK.into(), Type::DGRAM.nonblocking(), protocol)?;
-    // The kernel answers during this call.
+    let create = || Socket::new(libc::AF_NETLINK.into(), Type::DGRAM.nonblocking(), protocol);
+    let mut socket = SOCKET.take().map_or_else(create, Ok)?;
+    // The kernel answers during this call, with one message.
     socket.send(request)?;
     let mut reply = vec![0; MAX_REPLY_LENGTH];
     let length = socket.read(&mut reply)?;
+    SOCKET.set(Some(socket));
     reply.truncate(length);
     let is_found = length >= ATTRIBUTES_OFFSET
         && reply[TYPE_OFFSET..].starts_with(&SOCK_DIAG_BY_FAMILY.to_ne_bytes());

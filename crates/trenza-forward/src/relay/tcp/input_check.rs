@@ -12,7 +12,7 @@ use tokio::net::TcpStream;
 use trenza_linux::peer_socket::count_peer_unread_bytes;
 use trenza_linux::tcp_info::{count_unacknowledged_bytes, read_tcp_info};
 
-/// A check takes five system calls, so a connection gets one in this time, after a burst of four.
+/// A check takes four system calls, so a connection gets one in this time, after a burst of four.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CREDIT: Duration = Duration::from_secs(3);
 
