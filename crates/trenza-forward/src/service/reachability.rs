@@ -20,29 +20,27 @@ const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(2);
 
 /// Also lets the relay continue after its first segment. The caller polls the relay first, so that
 /// a segment which is available at once keeps `slot`.
-pub async fn wait_until_unreachable(
+pub fn wait_until_unreachable(
     socket: &ProgramSocket,
     slot: Option<WindowSlot>,
     class: ClassName,
     has_message: bool,
-) -> io::Error {
-    if socket.stream.is_unix() {
-        // The connection is in the accept queue, and its host cannot fall silent.
-        drop(slot);
-        return std::future::pending().await;
-    }
-    let Some(mut slot) = slot else {
-        return wait_for_silence(socket, class).await;
-    };
-    if socket.wait_for_first_segment().now_or_never().is_none() {
-        slot.set_held(false);
-        slot.release_vehicle();
-        socket.wait_for_first_segment().await;
-    }
+) -> impl Future<Output = io::Error> {
+    // A Unix connection is in the accept queue already, and its host cannot fall silent.
+    let slot = slot.filter(|_| !socket.stream.is_unix());
     // Boxed so that the task of an idle connection keeps no room for it.
-    match Box::pin(wait_for_confirmation(socket, slot, class, has_message)).await {
-        Ok(()) => wait_for_silence(socket, class).await,
-        Err(error) => error,
+    let confirmation =
+        slot.map(|slot| Box::pin(wait_for_confirmation(socket, slot, class, has_message)));
+    async move {
+        if let Some(confirmation) = confirmation
+            && let Err(error) = confirmation.await
+        {
+            return error;
+        }
+        match socket.stream.is_unix() {
+            true => std::future::pending().await,
+            false => wait_for_silence(socket, class).await,
+        }
     }
 }
 
@@ -54,6 +52,11 @@ async fn wait_for_confirmation(
     class: ClassName,
     has_message: bool,
 ) -> io::Result<()> {
+    if socket.wait_for_first_segment().now_or_never().is_none() {
+        slot.set_held(false);
+        slot.release_vehicle();
+        socket.wait_for_first_segment().await;
+    }
     let start = Instant::now();
     while !socket.check_confirmation() {
         let info = read_tcp_info(socket.as_raw_fd())?;

@@ -204,36 +204,41 @@ impl ProgramSocket {
             // The socket is not registered for urgent data, so this interest is ready only at a FIN
             // or a reset. Unlike a read, it sees the FIN behind bytes that the stream cannot take.
             let _ = self.stream.wait_for_readiness(Interest::PRIORITY).await;
-            // A delayed ACK would make the client repeat its FIN, which counts like a SYN.
-            let _ = SockRef::from(&self.stream).set_tcp_quickack(true);
-            if let Some(info) = self.read_info() {
-                self.update(|each| {
-                    each.syn_counter
-                        .handle_fin(info.tcpi_segs_in, count_sent_acks(&info))
-                });
-            }
-            let mut delay = STALL_DELAY;
-            // The kernel has no event for a segment without data.
-            while let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
-                let count = self.count_possible_syns(&info, 0);
-                self.update(|each| each.outbound.handle_segment_count(Instant::now(), count));
-                if self.inspect(|each| each.outbound.is_delivered()) {
-                    break;
-                }
-                if delay != STALL_DELAY || self.count_unacknowledged_bytes() > 0 {
-                    // Without a filter, more resets are in doubt, and their messages are delivered.
-                    let _ = self.update_filter(&info);
-                }
-                // Boxed so that the task of an idle connection keeps no room for it.
-                let wait_for_error = || self.stream.wait_for_readiness(Interest::ERROR);
-                if (Box::pin(timeout(delay, wait_for_error())).await).is_ok() {
-                    break;
-                }
-                delay = SEGMENT_CHECK_INTERVAL;
-            }
+            // Boxed so that the task of an idle connection keeps no room for it.
+            Box::pin(self.count_segments_after_fin()).await;
         }
         let _ = self.stream.wait_for_readiness(Interest::ERROR).await;
         self.record_reset();
+    }
+
+    /// Returns once the client's message is delivered, or its socket has an error.
+    async fn count_segments_after_fin(&self) {
+        // A delayed ACK would make the client repeat its FIN, which counts like a SYN.
+        let _ = SockRef::from(&self.stream).set_tcp_quickack(true);
+        if let Some(info) = self.read_info() {
+            self.update(|each| {
+                each.syn_counter
+                    .handle_fin(info.tcpi_segs_in, count_sent_acks(&info))
+            });
+        }
+        let mut delay = STALL_DELAY;
+        // The kernel has no event for a segment without data.
+        while let Some(info) = self.read_info().filter(|info| info.tcpi_state != TCP_CLOSE) {
+            let count = self.count_possible_syns(&info, 0);
+            self.update(|each| each.outbound.handle_segment_count(Instant::now(), count));
+            if self.inspect(|each| each.outbound.is_delivered()) {
+                break;
+            }
+            if delay != STALL_DELAY || self.count_unacknowledged_bytes() > 0 {
+                // Without a filter, more resets are in doubt, and their messages are delivered.
+                let _ = self.update_filter(&info);
+            }
+            let wait_for_error = || self.stream.wait_for_readiness(Interest::ERROR);
+            if timeout(delay, wait_for_error()).await.is_ok() {
+                break;
+            }
+            delay = SEGMENT_CHECK_INTERVAL;
+        }
     }
 
     /// The relay has read the end. Only then does Linux send a delayed ACK on demand, which must not
