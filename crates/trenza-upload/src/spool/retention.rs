@@ -17,8 +17,8 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
-use rustix::fs::{Access, access, fstatvfs};
+use anyhow::{Context, Result};
+use rustix::fs::{fstatvfs, rmdir};
 use rustix::io::Errno;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep_until, timeout_at};
@@ -389,8 +389,12 @@ fn open_file(
         result => result?,
     };
     // No result of a check could be applied, so each retry would hash the file for nothing.
-    let is_read_only = access(entry.directory.join("."), Access::WRITE_OK) == Err(Errno::ROFS);
-    ensure!(!is_read_only, io::Error::from(Errno::ROFS));
+    // Linux checks every permission of a removal before it finds that this is no directory (`may_delete`).
+    if metadata.is_file()
+        && let Err(error @ (Errno::ROFS | Errno::PERM | Errno::ACCESS)) = rmdir(entry.get_path())
+    {
+        return Err(io::Error::from(error)).context("cannot unlink the file");
+    }
     let source = match metadata.is_file() {
         true => entry.directory.open_source(&entry.name),
         // A producer has replaced the file just before its rename.
