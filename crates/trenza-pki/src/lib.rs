@@ -13,6 +13,7 @@ mod inventory;
 mod networks;
 mod signers;
 mod token;
+mod verifier;
 
 pub use directory::{AuthorityDirectory, IssueRequest, RenewalRequest, Revocation, TokenRequest};
 pub use error::{Denial, Error};

@@ -20,7 +20,7 @@ pub use self::event::*;
 pub use self::fleet::*;
 pub use self::report::*;
 pub use self::tunnel::*;
-use crate::control::ServiceState;
+use crate::values::ServiceState;
 use crate::values::{ClassName, Name, Protocol};
 
 #[derive(Debug, Deserialize, Serialize)]

@@ -146,3 +146,50 @@ impl From<ClassName> for Priority {
         }
     }
 }
+
+/// What has been measured at a service, worst first.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Deserialize,
+    Eq,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+)]
+#[serde(from = "String", rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum ServiceState {
+    /// Its `health_check` fails.
+    Unhealthy,
+    /// It has left the feed's bytes unread.
+    Blocked,
+    /// Connections arrive faster than it accepts them.
+    Overloaded,
+    /// Nothing shows whether it reads. A state of a later release is decoded as this one.
+    #[default]
+    Unverified,
+    /// Its socket is on the measuring host, and has been read.
+    Reading,
+    /// Its `health_check` passes.
+    Healthy,
+}
+
+impl ServiceState {
+    /// Whether new connections should go to another instance of the service, if there is one.
+    pub fn diverts_connections(self) -> bool {
+        matches!(self, Self::Unhealthy | Self::Overloaded)
+    }
+}
+
+impl From<String> for ServiceState {
+    fn from(name: String) -> Self {
+        name.parse().unwrap_or_default()
+    }
+}

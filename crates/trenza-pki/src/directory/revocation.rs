@@ -232,7 +232,7 @@ impl AuthorityDirectory {
         let signers = self.load_signers()?;
         let lists = read_lists(&self.get_list_path())?;
         let chain = [chain, &signers.list_intermediate_certificates()].concat();
-        let verifier = crate::est::create_verifier(signers.anchors, lists);
+        let verifier = crate::verifier::create_verifier(signers.anchors, lists);
         Ok((verifier.map_err(Error::Tls)?, PeerIdentity::new(chain)))
     }
 }

@@ -10,4 +10,3 @@ mod tls;
 pub use client::{Client, ClientError, Enrolment, VehicleKey};
 pub use messages::{Bulletin, decode_certificates, decode_request};
 pub use server::{Server, ServerOptions};
-pub(crate) use tls::create_verifier;

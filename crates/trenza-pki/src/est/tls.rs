@@ -8,9 +8,7 @@ use std::sync::Arc;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::aws_lc_rs::{default_provider, kx_group};
 use rustls::crypto::{CryptoProvider, verify_tls12_signature, verify_tls13_signature};
-use rustls::pki_types::{
-    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
-};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
@@ -19,6 +17,7 @@ use rustls::{
 use trenza::{Credentials, PeerIdentity, PeerVerifier};
 
 use crate::Token;
+use crate::verifier::create_verifier;
 
 /// How a client recognizes the server's authority.
 #[derive(Debug)]
@@ -32,19 +31,6 @@ fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
         ..default_provider()
-    })
-}
-
-/// A verifier for a process that has no certificate of its own.
-pub(crate) fn create_verifier(
-    authorities: Vec<CertificateDer<'static>>,
-    revocation_lists: Vec<CertificateRevocationListDer<'static>>,
-) -> Result<PeerVerifier, Error> {
-    PeerVerifier::new(&Credentials {
-        authorities,
-        revocation_lists,
-        certificates: Vec::new(),
-        private_key: PrivateKeyDer::Pkcs8(Vec::new().into()),
     })
 }
 

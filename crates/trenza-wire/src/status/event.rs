@@ -8,7 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{LinkState, MAX_TIME_MS, SessionState, sanitize_text};
-use crate::control::ServiceState;
+use crate::values::ServiceState;
 
 #[derive(Clone, Debug, Deserialize, PartialEq, Serialize)]
 pub struct Event {

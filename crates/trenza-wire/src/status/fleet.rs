@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
 use super::{PARKED_DURATION_MS, VehicleLinkStatus, VehicleReport};
-use crate::control::ServiceState;
+use crate::values::ServiceState;
 
 /// Fields that end with `_time_ms` are Unix times on the clock of the gateway that gives the status.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]

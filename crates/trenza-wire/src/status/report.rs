@@ -6,8 +6,8 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use super::LinkState;
-use crate::control::ServiceState;
 use crate::values::Name;
+use crate::values::ServiceState;
 
 /// Longest report in bytes. It holds 16 links with the longest names and reasons.
 pub const MAX_REPORT_LENGTH: u32 = 24 << 10;
