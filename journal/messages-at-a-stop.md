@@ -29,6 +29,7 @@ Now the agent keeps a copy of a connection's first bytes, and **starts the strea
 | A commit from the agent before the connector delivers | Not built. It costs each connection a round trip, and a crash between the commit and its answer is as unknowable as before |
 | The connector logs each stream before its first byte | Not built. It would give proof after a crash of the process, though not of the host, and would put a disk write before each feed's first byte |
 | **The connector saves its sessions' used stream numbers at SIGTERM** | Chosen. It first refuses new streams and resets the unread ones under their locks, so the record stays true. Its successor announces the instance, and answers queries |
+| **A gateway records how many streams each closed connection had, and saves that at SIGTERM** | Chosen for direct services. The agent names each connection with a random token, and asks the same gateway after its return |
 | **A message outlasts a failover** | Chosen. The stream asks its application instead of failing, and the connector's stream numbers prevent a duplicate |
 | **No stream is opened into a known outage or silence** | Chosen after all. The wait has no timeout of its own, which answers the objection above, and the stop record covers the first second |
 | Every FIN counts as a close | Broke two tests in which a half-closed client expects its reset. On the agent's host, `sock_diag` shows whether the socket still has an inode. Elsewhere nothing does, and the client waits |
@@ -38,10 +39,11 @@ Only the oldest refused message is retried, at most every 3 s, and the others fo
 
 ## What remains
 
-A message is in doubt if it has left for a connector that then crashes, or for a direct service's gateway that ends. The process may have written it to the service just before, and died before any report.
+A message is in doubt if it has left for a connector, or a direct service's gateway, that then crashes. The process may have written it to the service just before, and died before any report.
 The agent sees the same packets in both cases, and TCP gives the service no identifier by which to drop a second copy. The message is counted and logged.
 That window is the round trip, plus the time to notice a silence (0.3 s) or an outage (under 1 s).
 
-A planned stop of a direct service's gateway refuses the streams that wait there, but leaves no record for a vehicle that lost its coverage just after sending. A connector avoids that.
+The gateway's first record had only the streams that never arrived. Its test then lost a message that had arrived during the drain, and whose refusal the outage had dropped, so refusals are recorded too.
+A stream that the gateway has acknowledged is queried only if a stateless reset shows the restart. After a verdict, a half-closed client would otherwise wait 5 minutes for a gateway that has crashed.
 
 **Tests.** `connector::messages`, `a_complete_message_waits_for_a_service_that_refuses`, `message_at_backend_restart_without_coverage`, `messages_at_site_loss`.

@@ -1,5 +1,6 @@
 //! `trenza gateway`: one backend node.
 
+mod closed_connections;
 mod connection;
 mod connectors;
 mod fleet;
@@ -24,6 +25,7 @@ use trenza_upload::{UploadReceiver, start_store_query};
 use trenza_wire::status::{CredentialStatus, EventList, GatewayStatus, ServiceStatus, Status};
 use trenza_wire::upload::Manifest;
 
+use self::closed_connections::ClosedConnections;
 use self::connectors::{ConnectorServices, DialSettings};
 use self::fleet::{Cluster, Fleet};
 use crate::certificates::Relay;
@@ -50,6 +52,7 @@ struct Node {
     cluster: Arc<Cluster>,
     uploads: UploadReceiver,
     certificates: Arc<Relay>,
+    closed_connections: ClosedConnections,
     /// Signals each new list of services.
     reloads: watch::Sender<()>,
     /// Holds a token for each open connection.
@@ -146,6 +149,7 @@ async fn serve(
             &config.state_directory,
             &store_claims,
         ),
+        closed_connections: ClosedConnections::open(&config.state_directory),
         reloads: watch::Sender::default(),
         connections: TaskTracker::new(),
         flows: TaskTracker::new(),
@@ -202,7 +206,11 @@ async fn serve(
     info!(connection_count, "gateway stopping");
     let endpoint = &gateway.endpoint;
     endpoint.shutdown(0, "the gateway is stopping").await;
-    tokio::join!(fleet.save_table(), gateway.node.uploads.flush_store());
+    tokio::join!(
+        fleet.save_table(),
+        gateway.node.uploads.flush_store(),
+        gateway.node.closed_connections.save_records()
+    );
     Ok(())
 }
 

@@ -71,6 +71,11 @@ pub enum Request {
         instance: InstanceId,
         stream: ResumableId,
     },
+    /// Gives the connection a random name, which outlasts the gateway's process.
+    Identify { token: u64 },
+    /// Asks about a stream of the closed connection `token`. The answer is [`Refusal::ServiceNotConnected`]
+    /// if it never arrived or was refused, and [`Refusal::ServiceUnreachable`] otherwise.
+    DirectOutcome { token: u64, stream: u64 },
     /// The stream is a [`ControlStream`]. Forwards that share a connection each open their own.
     Control { class: ClassName },
     /// The stream carries one file.
@@ -183,7 +188,7 @@ pub enum Refusal {
     NoConnector = 6,
     #[error("the connector does not accept the vehicle's certificate")]
     Unauthorized = 7,
-    /// Unlike [`Self::ServiceUnreachable`], it never follows a connection to the service.
+    /// Unlike [`Self::ServiceUnreachable`], it never follows a byte to the service.
     #[error("the gateway or connector cannot connect to the service")]
     ServiceNotConnected = 9,
     #[error("the connector has stopped before the service got a byte")]

@@ -187,6 +187,17 @@ impl Dialer {
         Ok(lease.pin(self.pins.token()))
     }
 
+    /// A connection to the entry `name` of `gateways`, if that is in use or is the best other one.
+    pub async fn find_gateway(&self, name: &str) -> Option<Lease> {
+        let has_name = |lease: &Lease| lease.connection.gateway_name().as_deref() == Some(name);
+        let current = self.wait_for_lease(|each| self.is_usable(each)).await;
+        if has_name(&current) {
+            return Some(current);
+        }
+        let avoided = Vec::from_iter(current.connection.gateway());
+        self.get_pool().find_detour(&avoided).await.filter(has_name)
+    }
+
     /// Opens a stream of the dialer's class, which may differ from the connection's default.
     pub async fn open_stream(&self, connection: &Connection, request: &Request) -> Result<Stream> {
         let mut stream = Stream::open(connection, request).await?;

@@ -8,11 +8,11 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use tokio::sync::oneshot;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::{debug, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Class, Connection};
 use trenza_forward::relay::poll_budget::PollBudget;
+use trenza_forward::relay::tcp::ProgramSocket;
 use trenza_forward::service::{NoticeSubscription, Origin, PlainStreams};
 use trenza_wire::connector::{Certificate, RelayHeader, VehicleStreamId};
 use trenza_wire::protocol::{
@@ -22,6 +22,7 @@ use trenza_wire::status::{MAX_REPORT_LENGTH, VehicleReport};
 use trenza_wire::upload::Manifest;
 
 use super::Node;
+use super::closed_connections::ConnectionRecord;
 use super::connectors::UdpFlowRoutes;
 use super::fleet::VehicleLimits;
 use crate::config::{ClassName, Name, Protocol};
@@ -43,6 +44,7 @@ struct Session {
     plain_services: Mutex<HashSet<Name>>,
     /// By service. Each announces the connector that a refused session request has lacked.
     announcement_tasks: Mutex<HashMap<Name, AbortOnDropHandle<()>>>,
+    record: Mutex<ConnectionRecord>,
     /// The highest class that a stream has had.
     highest_class: Mutex<Class>,
     /// They serve control streams, and are not among `streams` because they must not delay a `Retire`.
@@ -82,6 +84,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         notices: OnceLock::new(),
         plain_services: Mutex::default(),
         announcement_tasks: Mutex::default(),
+        record: Mutex::default(),
         highest_class: Mutex::new(Class::Bulk),
         control_tasks: Mutex::default(),
         revocation_task: Mutex::default(),
@@ -93,7 +96,15 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
     let accept_streams = async {
         let budget = PollBudget::default();
         let mut confirmation_task = None;
+        // A guard, because the endpoint's stop may drop this task.
+        let _guard = scopeguard::guard((), |()| {
+            let record = std::mem::take(&mut *session.record.lock().unwrap());
+            if record.token.is_some() && !session.streams.is_closed() {
+                session.node.closed_connections.add_record(record);
+            }
+        });
         while let Ok((send, receive)) = session.connection.accept_bi().await {
+            session.record.lock().unwrap().next_stream = send.id().0 + 1;
             if confirmation_task.is_none() && session.connection.is_standby() {
                 let task = tokio::spawn(confirm_after_pauses(session.connection.clone()));
                 confirmation_task = Some(AbortOnDropHandle::new(task));
@@ -163,6 +174,13 @@ impl Session {
                 )
                 .await
             }
+            Ok(Request::Identify { token }) => {
+                self.record.lock().unwrap().token = Some(token);
+                return;
+            }
+            Ok(Request::DirectOutcome { token, stream: id }) => {
+                return stream.refuse(self.node.closed_connections.find_outcome(token, id));
+            }
             Ok(Request::Retire) => {
                 self.streams.close();
                 return;
@@ -184,6 +202,7 @@ impl Session {
         match error.downcast_ref::<Refusal>() {
             Some(refusal) => {
                 warn!(vehicle, error = description, "stream refused");
+                (self.record.lock().unwrap()).record_refusal(stream.send.id().0, *refusal);
                 stream.refuse(refusal.adapt_code(lacks_restarts));
             }
             None => debug!(vehicle, error = description, "stream aborted"),
@@ -328,28 +347,30 @@ impl Session {
         }
     }
 
-    /// A stream that has no connection yet when the gateway stops is refused, so its agent keeps it.
+    /// A stream that has given its service no byte when the gateway stops is refused, so its agent keeps it.
     async fn serve_tcp(&self, name: &Name, origin: &Origin, stream: &mut Stream) -> Result<()> {
         let service = self.node.services.find(name, Protocol::Tcp)?;
-        let (sender, connected) = oneshot::channel::<()>();
+        let socket = OnceLock::<Arc<ProgramSocket>>::new();
         let mut is_stopping = self.node.is_stopping.subscribe();
-        // Boxed so that the task of an idle connection keeps no room for it.
-        let wait_for_stop = async move {
-            Box::pin(async move {
-                tokio::select! {
-                    biased;
-                    _ = connected => false,
-                    result = is_stopping.wait_for(|each| *each) => result.is_ok(),
-                }
-            })
-            .await
+        let wait_for_stop = async {
+            drop(is_stopping.wait_for(|each| *each).await);
+            socket.get().is_none_or(|each| each.is_unused())
         };
         let (send, receive) = (&mut stream.send, &mut stream.receive);
+        let observe = |each: &_| drop(socket.set(Arc::clone(each)));
         tokio::select! {
             biased;
-            true = wait_for_stop => Err(anyhow!("the gateway is stopping").context(Refusal::ServiceNotConnected)),
-            result = service.relay_observed_tcp(origin, send, receive, |_| drop(sender)) => result,
+            true = wait_for_stop => {}
+            result = service.relay_observed_tcp(origin, send, receive, observe) => return result,
         }
+        // The worker can write to the socket for as long as that is shared.
+        let is_unused =
+            |each| Arc::into_inner(each).is_some_and(|each: ProgramSocket| each.is_unused());
+        let error = anyhow!("the gateway is stopping");
+        Err(match socket.into_inner().is_none_or(is_unused) {
+            true => error.context(Refusal::ServiceNotConnected),
+            false => error,
+        })
     }
 
     fn find_origin(&self, class: ClassName) -> Result<Origin> {

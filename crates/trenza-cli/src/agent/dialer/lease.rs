@@ -23,6 +23,7 @@ pub(super) struct WeakLease(Weak<Shared>);
 
 struct Shared {
     connection: Connection,
+    token: u64,
     pin_count: Mutex<usize>,
     announcements: watch::Sender<()>,
     _retirement: DropGuard,
@@ -52,14 +53,20 @@ impl Lease {
     /// The first lease on `connection`.
     pub(super) fn new(connection: Connection) -> Self {
         let (retirement, announcements) = (CancellationToken::new(), watch::Sender::new(()));
+        let token = rand::random();
         let lease = Self::from(Arc::new(Shared {
             connection: connection.clone(),
+            token,
             pin_count: Mutex::new(0),
             announcements: announcements.clone(),
             _retirement: retirement.clone().drop_guard(),
         }));
         connection.set_movable(true);
         tokio::spawn(async move {
+            if let Ok(mut stream) = Stream::open(&connection, &Request::Identify { token }).await {
+                // Unlike an unfinished stream, this one continues its delivery when it is dropped.
+                let _ = stream.send.finish();
+            }
             let wait = || retirement.run_until_cancelled(wait_for_announcement(&connection));
             while let Some(Ok(())) = wait().await {
                 announcements.send_replace(());
@@ -79,6 +86,11 @@ impl Lease {
             _token: token,
         }));
         Self { _pin, ..self }
+    }
+
+    /// The name under which the gateway records the connection's end.
+    pub fn token(&self) -> u64 {
+        self.shared.token
     }
 
     pub(super) fn downgrade(&self) -> WeakLease {

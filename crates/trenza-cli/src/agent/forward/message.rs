@@ -20,11 +20,14 @@ use trenza_wire::protocol::{InstanceId, Refusal, Request};
 use super::Forward;
 use super::feed::FeedFlow;
 use super::tcp::repeat_search;
+use crate::agent::dialer::Lease;
 
 /// What a forward reads to find the FINs behind its clients' backlogs.
 const MAX_READ_AHEAD_LENGTH: usize = 8 << 20;
 /// The longest delay between two attempts of the oldest message, and between two queries.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// The same for queries to an absent gateway, each of which may cost a handshake with another.
+const MAX_DIAL_DELAY: Duration = Duration::from_secs(20);
 /// The other messages follow the oldest once it has not been refused for this long. It exceeds a
 /// satellite's RTT.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -62,6 +65,12 @@ pub(super) enum Exposure {
     Nothing,
     /// The connector's process has ended. Its successor knows, if the stop was planned.
     Recorded(InstanceId, ResumableId),
+    /// The connection `token` has ended. Its `gateway` knows about `stream`, unless it has crashed.
+    Direct {
+        gateway: String,
+        token: u64,
+        stream: u64,
+    },
     Unknown,
 }
 
@@ -176,11 +185,24 @@ impl Forward {
         backoff: &mut Backoff,
     ) -> bool {
         let failure_time = Instant::now();
-        if let Exposure::Recorded(instance, stream) = exposure {
+        if !matches!(exposure, Exposure::Nothing) {
             turn.take();
-            if !self.query_outcome(instance, stream).await {
-                return false;
+        }
+        let is_undelivered = match exposure {
+            Exposure::Nothing => true,
+            Exposure::Recorded(instance, stream) => self.query_outcome(instance, stream).await,
+            Exposure::Direct {
+                gateway,
+                token,
+                stream,
+            } => {
+                self.query_gateway(&gateway, Request::DirectOutcome { token, stream })
+                    .await
             }
+            Exposure::Unknown => false,
+        };
+        if !is_undelivered {
+            return false;
         }
         socket.rewind();
         let success_time = match turn.take() {
@@ -204,17 +226,35 @@ impl Forward {
         };
         let mut backoff = Backoff::new(MAX_RETRY_DELAY);
         loop {
-            let query = async {
-                let lease = self.dialer.acquire().await?;
-                let mut stream = self.dialer.open_stream(&lease.connection, &request).await?;
-                anyhow::Ok(stream.receive.read(&mut [0]).await?)
+            let answer = match self.dialer.acquire().await {
+                Ok(lease) => self.send_query(&lease, &request).await,
+                Err(_) => None,
             };
-            match query.await.err().as_ref().and_then(Refusal::find) {
+            match answer {
                 Some(Refusal::ConnectorStopped) => return true,
                 None | Some(Refusal::ConnectorUnreachable | Refusal::SocketLimit) => {}
                 Some(_) => return false,
             }
             backoff.sleep().await;
         }
+    }
+
+    /// Whether `gateway` answers `request` with the proof. Waits for its return.
+    async fn query_gateway(&self, gateway: &str, request: Request) -> bool {
+        let mut backoff = Backoff::new(MAX_DIAL_DELAY);
+        loop {
+            if let Some(lease) = self.dialer.find_gateway(gateway).await
+                && let Some(answer) = self.send_query(&lease, &request).await
+            {
+                return answer == Refusal::ServiceNotConnected;
+            }
+            backoff.sleep().await;
+        }
+    }
+
+    async fn send_query(&self, lease: &Lease, request: &Request) -> Option<Refusal> {
+        let open = self.dialer.open_stream(&lease.connection, request);
+        let error = open.await.ok()?.receive.read(&mut [0]).await.err()?;
+        Refusal::find(&error.into())
     }
 }

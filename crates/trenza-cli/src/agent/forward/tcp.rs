@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, bail};
 use futures_util::FutureExt;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
-use trenza::Connection;
+use trenza::{Connection, ConnectionError};
 use trenza_forward::relay::open_order::{OpenOrder, OpenPosition};
 use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
@@ -18,7 +18,7 @@ use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request};
 use super::Forward;
 use super::drain::close_listener;
 use super::feed::FeedFlow;
-use super::message::Failure;
+use super::message::{Exposure, Failure};
 use crate::agent::dialer::ACQUIRE_TIMEOUT;
 
 /// A gateway's initial receive window for a stream, which grows only once a service reads.
@@ -105,6 +105,7 @@ impl Forward {
         let mut stream = open.await.map_err(Failure::unsent)?;
         stream.assign_credit(&self.config.service);
         feed_flow.record_stream(Some(&lease.connection));
+        let gateway = lease.connection.gateway_name();
         let _token = self.plain_streams.token();
         let relay = relay_socket(socket, &mut stream.send, &mut stream.receive, feed_flow);
         let Some(result) = self.shutdown.run_until_cancelled(relay).await else {
@@ -113,7 +114,24 @@ impl Forward {
             let _ = Box::pin(lease.connection.ping_peer()).await;
             return Err(anyhow!(AGENT_STOP_REASON).into());
         };
-        Ok(result.inspect_err(|error| self.dialer.check_for_refusal(&lease, error))?)
+        let Err(error) = result else { return Ok(()) };
+        self.dialer.check_for_refusal(&lease, &error);
+        let mut failure = Failure::from(error);
+        // A gateway that has restarted answers at once. Any other is awaited only for a stream that it
+        // may lack, since a half-closed client must not wait for one that has crashed with its request.
+        let has_record = matches!(failure.exposure, Exposure::Unknown)
+            && lease.connection.close_reason().is_some_and(|reason| {
+                reason == ConnectionError::StatelessReset || stream.send.acknowledged_offset() == 0
+            });
+        if let Some(gateway) = gateway.filter(|_| has_record) {
+            let (token, stream) = (lease.token(), stream.send.id().0);
+            failure.exposure = Exposure::Direct {
+                gateway,
+                token,
+                stream,
+            };
+        }
+        Err(failure)
     }
 
     /// Opens no stream into an outage. If its gateway or connector ended meanwhile, nobody could tell

@@ -14,7 +14,7 @@ use trenza_testbed::{Service, Testbed, WAIT_TIMEOUT};
 use super::stops::{create_distant_testbed, restart_node};
 use super::{add_forward, start_connector_testbed};
 use crate::operations::{
-    assert_read_reset, generate_bytes, get_status, retry_interrupted, wait_for_status, wait_until,
+    assert_read_reset, generate_bytes, get_status, retry_interrupted, wait_until,
 };
 use crate::pauses::{pause_node, write_request};
 use crate::support::set_outages;
@@ -192,6 +192,71 @@ fn a_planned_stop_proves_that_messages_of_an_outage_were_not_delivered() {
     }
 }
 
+/// The message never arrives, or the service has it, or the stopping gateway's refusal is lost.
+#[test]
+fn a_direct_services_gateway_proves_after_its_restart_which_message_no_service_has() {
+    let downlink = &[Direction::Downlink][..];
+    for (directions, is_delivered) in [
+        (&Direction::BOTH[..], false),
+        (downlink, true),
+        (downlink, false),
+    ] {
+        let mut testbed = create_distant_testbed(0);
+        for gateway in &mut testbed.gateways {
+            gateway.merge_config(toml! { drain_timeout_s = 3 }).unwrap();
+        }
+        testbed.start().unwrap();
+        let index = testbed.connect(0, Service::Records).unwrap().gateway_index;
+        let send_message = |testbed: &Testbed, message: &[u8]| {
+            (testbed
+                .dial(0, Service::Records)
+                .unwrap()
+                .write_all(message))
+            .unwrap();
+        };
+        let assert_message = |testbed: &Testbed, expected: &[u8]| {
+            assert!(read_to_end(testbed.accept(Service::Records).unwrap()).ends_with(expected));
+        };
+        sleep(Duration::from_secs(2));
+        set_outages(&mut testbed, &[0], directions);
+        send_message(&testbed, b"first");
+        if is_delivered {
+            assert_message(&testbed, b"first");
+        }
+        restart_node(&mut testbed.gateways[index]);
+        set_outages(&mut testbed, &[0], &[]);
+
+        if is_delivered {
+            wait_until("the count", || count_dropped_messages(&testbed) == 1);
+        } else {
+            assert_message(&testbed, b"first");
+        }
+        send_message(&testbed, b"second");
+        assert_message(&testbed, b"second");
+    }
+}
+
+#[test]
+fn a_message_on_an_idle_direct_connection_outlasts_its_gateways_restart() {
+    let mut testbed = create_distant_testbed(0);
+    for gateway in &mut testbed.gateways {
+        gateway.merge_config(toml! { drain_timeout_s = 3 }).unwrap();
+    }
+    testbed.start().unwrap();
+    let index = testbed.connect(0, Service::Records).unwrap().gateway_index;
+    let mut client = testbed.dial(0, Service::Records).unwrap();
+    let _server = testbed.accept(Service::Records).unwrap();
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    client.write_all(b"message").unwrap();
+    drop(client);
+    restart_node(&mut testbed.gateways[index]);
+    set_outages(&mut testbed, &[0], &[]);
+    let server = testbed
+        .accept(Service::Records)
+        .expect("the message was dropped");
+    assert!(read_to_end(server).ends_with(b"message"));
+}
+
 /// A host that loses its power is silent first, and its connector leaves no record.
 #[test]
 fn a_message_is_not_sent_to_a_silent_connector_that_then_crashes() {
@@ -199,7 +264,9 @@ fn a_message_is_not_sent_to_a_silent_connector_that_then_crashes() {
     testbed.connect(0, Service::Records).unwrap();
     pause_node(&testbed.connectors[0]);
     for gateway in &testbed.gateways {
-        wait_for_status(gateway, "/connectors/0/state", "stalled");
+        wait_until("the silence", || {
+            get_status(gateway)["connectors"][0]["state"] != "connected"
+        });
     }
     sleep(Duration::from_secs(1));
     let client = testbed.dial(0, Service::Records);

@@ -5,6 +5,8 @@ use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
@@ -42,6 +44,8 @@ pub struct ProgramSocket {
     pub stream: Transport,
     pub(super) counters: Arc<TrafficCounters>,
     role: Role,
+    /// Set before the first write of a stream's byte.
+    has_stream_bytes: AtomicBool,
     directions: Mutex<Directions>,
 }
 
@@ -93,6 +97,7 @@ impl ProgramSocket {
             stream,
             counters: Arc::clone(counters),
             role,
+            has_stream_bytes: AtomicBool::new(false),
             directions: Mutex::new(Directions {
                 outbound: Outbound::new(role),
                 inbound,
@@ -371,6 +376,11 @@ impl ProgramSocket {
         self.has_fin() && self.count_received_bytes() > 0
     }
 
+    /// Whether no byte has passed between the socket and its stream.
+    pub fn is_unused(&self) -> bool {
+        !self.has_stream_bytes.load(Relaxed) && self.inspect(|each| each.read_length == 0)
+    }
+
     /// Whether the program's kernel lacks bytes that the stream has delivered.
     pub fn has_undelivered_input(&self) -> bool {
         self.inspect(|each| !each.unwritten_bytes.is_empty())
@@ -400,6 +410,7 @@ impl ProgramSocket {
 
     /// Returns how many of `bytes` it has written or discarded.
     pub(super) fn write_bytes(&self, bytes: &[u8]) -> usize {
+        self.has_stream_bytes.store(true, Relaxed);
         let read_segment_length = || match self.read_info() {
             Some(info) if info.tcpi_snd_mss > 0 => info.tcpi_snd_mss as usize,
             _ => DEFAULT_SEGMENT_LENGTH,
@@ -493,6 +504,7 @@ impl AsRawFd for ProgramSocket {
 /// an error, the bytes go to the task, whose own write then fails too.
 impl StreamSink for ProgramSocket {
     fn try_write(&self, bytes: &[u8]) -> usize {
+        self.has_stream_bytes.store(true, Relaxed);
         // The runtime's record of the socket's readiness would cost a cache miss.
         let length = self.stream.send_bytes(bytes).unwrap_or(0);
         self.counters.record_received_bytes(length);
