@@ -47,12 +47,11 @@ pub fn count_peer_unread_bytes(
     }
 }
 
-/// Whether the socket at `peer` is in this network namespace, and its program has not closed it. A
-/// closed one has no inode (`sock_orphan`).
-pub fn is_peer_open(local: SocketAddr, peer: SocketAddr) -> bool {
-    send_request(&encode_request(libc::IPPROTO_TCP, 0, [peer, local], 0)).is_ok_and(|reply| {
-        reply[STATE_OFFSET] != TCP_LISTEN && (&reply[INODE_OFFSET..]).get_u32_ne() != 0
-    })
+/// Whether a program still has the socket at `peer`, or `None` if that is not in this network namespace.
+/// A closed one has no inode (`sock_orphan`).
+pub fn is_peer_open(local: SocketAddr, peer: SocketAddr) -> Option<bool> {
+    let reply = send_request(&encode_request(libc::IPPROTO_TCP, 0, [peer, local], 0)).ok()?;
+    (reply[STATE_OFFSET] != TCP_LISTEN).then(|| (&reply[INODE_OFFSET..]).get_u32_ne() != 0)
 }
 
 /// The receive queue of a UDP socket, which all of its senders share.

@@ -24,6 +24,8 @@ const LONG_COPY_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(3);
 const MIN_BACKLOG_LENGTH: u64 = 15 << 10;
 /// The time for a client's kernel to use a window that has opened, on the vehicle's network.
 const WINDOW_UPDATE_DELAY: Duration = Duration::from_millis(20);
+/// After a backlog, this many of those delays cover a lost segment, which Linux repeats after 200 ms.
+const BACKLOG_CHECK_COUNT: u32 = 15;
 
 /// Limits the bytes that the sockets of one listener read ahead of their streams.
 #[derive(Clone)]
@@ -118,27 +120,41 @@ impl ProgramSocket {
     /// Whether the client may have written and closed, so that it would not see a reset. If not, the
     /// caller must reset it. Only on this host does a shutdown differ from a close.
     pub async fn check_for_message(&self, budget: &ReadAheadBudget) -> bool {
-        self.find_fin(budget).await && !self.is_known_open()
+        if self.is_client_open() == Some(true) {
+            return false;
+        }
+        let has_fin = self.find_fin(budget).await;
+        (self.is_client_open()).map_or(has_fin, |is_open| {
+            !is_open && self.count_received_bytes() > 0
+        })
     }
 
     /// Like [`check_for_message`](Self::check_for_message), but reads nothing, and so misses a hidden FIN.
     pub fn has_closed_message(&self) -> bool {
-        self.has_complete_message() && !self.is_known_open()
+        self.has_complete_message() && self.is_client_open() != Some(true)
     }
 
-    fn is_known_open(&self) -> bool {
-        let addresses = (self.stream.local_addr().ok()).zip(self.stream.peer_addr().ok());
-        addresses.is_some_and(|(local, peer)| is_peer_open(local, peer))
+    fn is_client_open(&self) -> Option<bool> {
+        is_peer_open(
+            self.stream.local_addr().ok()?,
+            self.stream.peer_addr().ok()?,
+        )
     }
 
-    /// Flow control can hold a FIN back, so this reads a backlog into the copy. One that exceeds
-    /// `budget` may have a FIN.
+    /// Flow control can hold a FIN back, so this reads a backlog into the copy, until the client's kernel
+    /// has had the time to send more. One that exceeds `budget` may have a FIN.
     async fn find_fin(&self, budget: &ReadAheadBudget) -> bool {
+        // The relay may just have emptied a socket whose client has much more.
+        let mut check_count = u32::from(self.count_received_bytes() >= MIN_BACKLOG_LENGTH);
         while !self.has_complete_message() {
             let length = count_unread_bytes(self.as_raw_fd()).unwrap_or(0);
-            if length < MIN_BACKLOG_LENGTH {
+            if length >= MIN_BACKLOG_LENGTH {
+                check_count = BACKLOG_CHECK_COUNT;
+            }
+            if check_count == 0 {
                 return self.has_complete_message();
             }
+            check_count -= 1;
             let Ok(permit) = Arc::clone(&budget.0).try_acquire_many_owned(length as u32) else {
                 return true;
             };
