@@ -28,8 +28,8 @@ pub(crate) struct PendingProbe {
 pub(crate) struct StallDetector {
     /// `NEVER` while nothing waits for an acknowledgment.
     next_scan: Instant,
-    /// A scan before this time would find no link that takes a probe.
-    idle_end: Instant,
+    /// As of the latest scan, no link takes a probe more often. A `Duration` would enlarge every connection.
+    scan_interval_ms: u16,
     /// Nothing is probed again before this time, so that the latest probe can be acknowledged first.
     repeat_time: Instant,
     /// Since when control frames have been pending or in flight, with none acknowledged.
@@ -46,7 +46,7 @@ impl Default for StallDetector {
     fn default() -> Self {
         Self {
             next_scan: Instant::NEVER,
-            idle_end: Instant::ZERO,
+            scan_interval_ms: 0,
             repeat_time: Instant::ZERO,
             control_wait_start: Instant::NEVER,
             pending: Vec::new(),
@@ -119,7 +119,7 @@ impl StallDetector {
     }
 
     pub(super) fn cancel_scan(&mut self) {
-        (self.next_scan, self.idle_end) = (Instant::NEVER, Instant::ZERO);
+        (self.next_scan, self.scan_interval_ms) = (Instant::NEVER, 0);
     }
 
     /// A scan has found that the oldest target has waited since `earliest`. No link takes another probe within
@@ -131,13 +131,16 @@ impl StallDetector {
         probe_spacing: Option<Duration>,
     ) {
         let interval = probe_spacing.unwrap_or(now - earliest).min(now - earliest);
-        self.idle_end = now + interval.clamp(MIN_SCAN_INTERVAL, MAX_SCAN_INTERVAL);
-        self.next_scan = (earliest + self.get_unsent_timeout(now)).max(self.idle_end);
+        let interval = interval.min(MAX_SCAN_INTERVAL);
+        self.scan_interval_ms = interval.as_millis() as u16;
+        self.next_scan =
+            (earliest + self.get_unsent_timeout(now)).max(now + interval.max(MIN_SCAN_INTERVAL));
     }
 
     /// Arms the scan for a target that may have started to wait now.
     pub(super) fn watch_targets(&mut self, now: Instant) {
-        self.schedule_scan((now + self.get_unsent_timeout(now)).max(self.idle_end));
+        let interval = Duration::from_millis(self.scan_interval_ms.into());
+        self.schedule_scan(now + self.get_unsent_timeout(now).max(interval));
     }
 
     /// The further packets of one probe do not postpone its repetition.
