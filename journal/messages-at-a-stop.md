@@ -34,6 +34,7 @@ Now the agent keeps a copy of a connection's first bytes, and **starts the strea
 | **No stream is opened into a known outage or silence** | Chosen after all. The wait has no timeout of its own, which answers the objection above, and the stop record covers the first second |
 | Every FIN counts as a close | Broke two tests in which a half-closed client expects its reset. On the agent's host, `sock_diag` shows whether the socket still has an inode. Elsewhere nothing does, and the client waits |
 | Any backlog counts as a close | An open client that had written 1 MB would wait 5 minutes. The agent reads up to 8 MiB ahead to find the FIN |
+| One look at the socket decides whether it has a backlog | Lost a message of 1.5 MB in one of about ten runs under load, probably because the relay had just emptied the socket. A local client's inode now decides, and a remote one gets 20 ms, or 300 ms after a backlog |
 
 Only the oldest refused message is retried, at most every 3 s, and the others follow once it has not been refused for 1 s.
 
