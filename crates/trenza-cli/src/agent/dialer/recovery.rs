@@ -14,24 +14,25 @@ use crate::agent::subscription::{Event, Subscription, Target};
 pub const MAX_PROBE_DELAY: Duration = Duration::from_secs(600);
 pub const MIN_PROBE_DELAY: Duration = Duration::from_secs(10);
 
-/// Returns once the service has appeared on the gateway, or has accepted a probe. Only an announcement
-/// causes a probe before `delay` has passed. Without a `target` or a control stream, which release 0.4
-/// lacks, the announcement or the delay itself must suffice.
+/// Returns once the service has appeared on the gateway, or has accepted a probe. The first probe
+/// follows an announcement or `probe_delay`. Without a `target` or a control stream, which release 0.4
+/// lacks, the announcement or `return_delay` must suffice.
 pub async fn wait_for_service(
     connection: &Connection,
     announcements: &mut watch::Receiver<()>,
     target: Option<&Target>,
-    delay: Duration,
+    probe_delay: Duration,
+    return_delay: Duration,
 ) {
-    let probe_time = Instant::now() + delay;
+    let return_time = Instant::now() + return_delay;
     if let Some(target) = target
-        && (follow_states(connection, announcements, target, probe_time, delay).await).is_ok()
+        && (follow_states(connection, announcements, target, probe_delay).await).is_ok()
     {
         return;
     }
     tokio::select! {
         Ok(()) = announcements.changed() => {}
-        () = sleep_until(probe_time) => {}
+        () = sleep_until(return_time) => {}
     }
 }
 
@@ -39,9 +40,9 @@ async fn follow_states(
     connection: &Connection,
     announcements: &mut watch::Receiver<()>,
     target: &Target,
-    mut probe_time: Instant,
     mut delay: Duration,
 ) -> Result<()> {
+    let mut probe_time = Instant::now() + delay;
     let mut subscription = Subscription::open(connection, target).await?;
     // The outer value is `None` until the first state arrives.
     let mut state: Option<Option<ServiceState>> = None;

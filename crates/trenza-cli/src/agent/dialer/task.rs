@@ -59,12 +59,25 @@ impl Candidate {
         self.fault = self.fault.max(Some(fault));
         // A probe of a direct service is a connection to it, which only a return is worth.
         if self.recovery.is_none() && (self.is_primary || !matches!(fault, Fault::Refused(_))) {
-            let (connection, target) = (self.lease.connection.clone(), dialer.target.clone());
-            let mut announcements = self.lease.watch_announcements();
-            self.recovery = Some(Box::pin(async move {
-                wait_for_service(&connection, &mut announcements, target.as_ref(), delay).await;
-            }));
+            self.start_recovery(delay, delay, dialer);
         }
+    }
+
+    /// See [`wait_for_service`] for the delays.
+    fn start_recovery(&mut self, probe_delay: Duration, return_delay: Duration, dialer: &Dialer) {
+        let (connection, target) = (self.lease.connection.clone(), dialer.target.clone());
+        let mut announcements = self.lease.watch_announcements();
+        self.recovery = Some(Box::pin(async move {
+            let (announcements, target) = (&mut announcements, target.as_ref());
+            wait_for_service(
+                &connection,
+                announcements,
+                target,
+                probe_delay,
+                return_delay,
+            )
+            .await;
+        }));
     }
 
     async fn wait_for_change(&mut self) -> Change {
@@ -185,6 +198,16 @@ impl<'a> DialerTask<'a> {
 
     fn record_fault(&mut self, id: u64, fault: Fault) {
         if let Some(index) = self.find_index(id) {
+            // A brief silence of a connector changes no state, so the alternatives are asked at once.
+            if fault == Fault::Unreachable && self.candidates[index].fault.is_none() {
+                let others = self
+                    .candidates
+                    .iter_mut()
+                    .filter(|each| each.fault == Some(fault));
+                others.for_each(|each| {
+                    each.start_recovery(Duration::ZERO, each.probe_delay, self.dialer)
+                });
+            }
             let candidate = &mut self.candidates[index];
             candidate.set_fault(fault, candidate.probe_delay, self.dialer);
             self.release_time = Some(Instant::now() + RELEASE_DELAY);
