@@ -2,6 +2,7 @@
 //!
 //! Invariant: the data path has the latest session of each client. It loses one only while that is not
 //! renewed and its streams fail, so neither an outage nor one gateway's loss of a connector removes any.
+//! Gateways rank the connectors differently, so a session also stays when its index names another known connector.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -33,6 +34,8 @@ pub struct Sessions {
     dialers: Mutex<BTreeMap<Class, (ClassName, Arc<Dialer>)>>,
     /// `None` once the agent stops.
     clients: Mutex<Option<BTreeMap<(Index, Class), ClientState>>>,
+    /// The sessions whose index now names another connector, and since when. `clients` is locked first.
+    displaced: Mutex<Vec<(HubSession, Instant)>>,
 }
 
 struct ClientState {
@@ -45,6 +48,7 @@ impl Sessions {
         Arc::new(Self {
             tunnel: Arc::clone(tunnel),
             dialers: Mutex::default(),
+            displaced: Mutex::default(),
             clients: Mutex::new(Some(BTreeMap::new())),
         })
     }
@@ -152,13 +156,31 @@ impl Sessions {
     }
 
     fn publish_session(&self, key: (Index, Class), session: Option<HubSession>) {
-        if let Some(clients) = &mut *self.clients.lock().unwrap()
-            && let Some(state) = clients.get_mut(&key)
-        {
-            state.session = session;
-            let sessions = clients.values().filter_map(|state| state.session.clone());
-            self.tunnel.set_sessions(sessions.collect());
-        }
+        let Some(clients) = &mut *self.clients.lock().unwrap() else {
+            return;
+        };
+        let mut displaced = self.displaced.lock().unwrap();
+        // A restarted connector is new at every index, so its old session ends at once.
+        let is_reordered = session.as_ref().is_some_and(|new| {
+            let others =
+                (clients.iter()).filter(|((index, _), _)| index.is_some() && *index != key.0);
+            (others.filter_map(|(_, state)| state.session.as_ref()))
+                .chain(displaced.iter().map(|(session, _)| session))
+                .any(|other| other.hub == new.hub)
+        });
+        let state = clients.get_mut(&key);
+        let previous = state.and_then(|state| std::mem::replace(&mut state.session, session));
+        let previous = previous.filter(|_| is_reordered && key.0.is_some());
+        displaced.extend(previous.map(|session| (session, Instant::now())));
+        displaced.retain(|(old, time)| {
+            let indexed = (clients.iter()).filter(|((index, _), _)| index.is_some());
+            let mut sessions = indexed.filter_map(|(_, state)| state.session.as_ref());
+            !sessions.any(|each| (each.hub, each.class) == (old.hub, old.class))
+                && !self.tunnel.has_failed(old.hub, time.elapsed())
+        });
+        let sessions = clients.values().filter_map(|state| state.session.clone());
+        let sessions = sessions.chain(displaced.iter().map(|(session, _)| session.clone()));
+        self.tunnel.set_sessions(sessions.collect());
     }
 }
 
