@@ -180,18 +180,7 @@ fn complete_messages_outlast_the_restart_of_a_hung_service_in_order() {
         let address = listener.local_addr().unwrap();
         SockRef::from(&listener).listen(0).unwrap();
         let _queued = connect(address);
-        let service = toml! {
-            [[services]]
-            name = "extra"
-            tcp = (address.to_string())
-        };
-        if has_connector {
-            testbed.add_connectors(1).unwrap();
-            testbed.add_connector_service("extra").unwrap();
-            testbed.connectors[0].merge_config(service).unwrap();
-        } else {
-            testbed.gateways[0].merge_config(service).unwrap();
-        }
+        add_service_at(&mut testbed, address, has_connector);
         testbed.start().unwrap();
         // The last one exceeds a stream's window, which hides its end.
         let messages = [10, 2000, 600_000].map(generate_bytes);
@@ -301,6 +290,11 @@ fn create_hung_service(testbed: &mut Testbed, has_connector: bool) -> TcpListene
     let address = listener.local_addr().unwrap();
     SockRef::from(&listener).listen(0).unwrap();
     connect(address);
+    add_service_at(testbed, address, has_connector);
+    listener
+}
+
+fn add_service_at(testbed: &mut Testbed, address: SocketAddr, has_connector: bool) {
     let service = toml! {
         [[services]]
         name = "extra"
@@ -313,7 +307,6 @@ fn create_hung_service(testbed: &mut Testbed, has_connector: bool) -> TcpListene
     } else {
         testbed.gateways[0].merge_config(service).unwrap();
     }
-    listener
 }
 
 /// The node that connects to the last service, and the pointer to its number of connections.
