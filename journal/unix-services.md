@@ -14,3 +14,9 @@ The relay is that of TCP, with the kernel's two facts in place of `TCP_INFO`: an
 
 **The delay of a feed.** `SIOCOUTQ` gives the memory of the unread writes, and not their bytes. `sock_diag` has the bytes, but finds a Unix socket by a scan of all of them, so it was not used.
 The relay counts an upper bound of each write's memory, which makes the delay a lower bound.
+
+**Gain.** A connector's cores for 192 feeds, in three alternating runs of release builds on four cores of a busy virtual machine. The generator lagged in all of them.
+
+| Release 0.4, TCP | TCP | Unix |
+| --- | --- | --- |
+| 0.170, 0.245, 0.215 | 0.170, 0.207, 0.224 | 0.153, 0.150, 0.166 |
