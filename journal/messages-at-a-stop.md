@@ -38,6 +38,19 @@ Now the agent keeps a copy of a connection's first bytes, and **starts the strea
 
 Only the oldest refused message is retried, at most every 3 s, and the others follow once it has not been refused for 1 s.
 
+## Random faults
+
+A script sent 20 messages a second, of 20 bytes to 30 kB, to three services for 100 s. It combined outages, refusing services, pauses of a connector, and restarts of connectors and gateways, one every 8 s or so.
+
+| Restarts | Runs | Messages | Lost | Twice |
+| --- | --- | --- | --- | --- |
+| SIGTERM | 6 | 12,678 | 1, of which the service had a part when the outage began | 0 |
+| SIGKILL | 2 | 4,218 | 84 | 0 |
+| SIGKILL, after the two fixes below | 2 | 4,212 | 55 | 0 |
+
+The standby's links failed seconds after the primary's, so `realtime` messages left into the outage; now the standby must have answered. After an outage, a message used the old session and the old standby, whose processes had crashed; now the session is confirmed first.
+The first fix alone changed nothing.
+
 ## What remains
 
 A message is in doubt if it has left for a connector, or a direct service's gateway, that then crashes. The process may have written it to the service just before, and died before any report.

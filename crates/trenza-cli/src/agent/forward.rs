@@ -1,5 +1,6 @@
 //! A `[[forwards]]` entry: a local listener whose traffic goes to one service.
 
+mod coverage;
 mod drain;
 mod feed;
 mod message;

@@ -1,13 +1,11 @@
 //! The connections of a `tcp_listen` forward, from their accept until they have a stream.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, anyhow, bail};
-use futures_util::FutureExt;
 use tokio::net::TcpListener;
-use tokio::time::sleep;
-use trenza::{Connection, ConnectionError};
+use trenza::ConnectionError;
 use trenza_forward::relay::open_order::{OpenOrder, OpenPosition};
 use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
@@ -23,7 +21,6 @@ use crate::agent::dialer::ACQUIRE_TIMEOUT;
 
 /// A gateway's initial receive window for a stream, which grows only once a service reads.
 const PLAIN_STREAM_WINDOW: u64 = 512 << 10;
-const COVERAGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Forward {
     pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
@@ -132,24 +129,6 @@ impl Forward {
             };
         }
         Err(failure)
-    }
-
-    /// Opens no stream into an outage. If its gateway or connector ended meanwhile, nobody could tell
-    /// whether the stream had arrived.
-    async fn wait_for_coverage(&self) {
-        let is_stalled = || {
-            let primary = self.dialer.watch_connection().borrow().clone();
-            let standby = (self.client.has_session())
-                .then(|| self.dialer.endpoint.standby().now_or_never()?.ok());
-            let is_stalled = |each: &Connection| each.is_stalled() && each.close_reason().is_none();
-            primary.is_some_and(|each| is_stalled(&each))
-                && standby.flatten().is_none_or(|each| each.is_stalled())
-        };
-        // The lock keeps the connections in order, and lets only one of them poll.
-        let _guard = self.coverage_lock.lock().await;
-        while is_stalled() {
-            sleep(COVERAGE_CHECK_INTERVAL).await;
-        }
     }
 
     /// Like [`repeat_search`], but fails if the client aborts, so that its connection never reaches the service.

@@ -257,6 +257,28 @@ fn a_message_on_an_idle_direct_connection_outlasts_its_gateways_restart() {
     assert!(read_to_end(server).ends_with(b"message"));
 }
 
+/// A `realtime` stream would also be attached through the standby, whose links have not failed yet.
+#[test]
+fn a_message_is_not_sent_into_an_outage_in_which_the_backend_crashes() {
+    let mut testbed = start_connector_testbed(2, 1);
+    testbed.connect(0, Service::Monitor).unwrap();
+    sleep(Duration::from_secs(3));
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    wait_until("the stall", || {
+        get_status(&testbed.agents[0])["forwards"][0]["state"] == "stalled"
+    });
+    let client = testbed.dial(0, Service::Monitor);
+    client.unwrap().write_all(b"message").unwrap();
+    sleep(Duration::from_millis(200));
+    for node in testbed.connectors.iter_mut().chain(&mut testbed.gateways) {
+        node.kill();
+        node.start().unwrap();
+    }
+    set_outages(&mut testbed, &[0], &[]);
+    let server = testbed.accept(Service::Monitor).unwrap();
+    assert_eq!(read_to_end(server), b"message");
+}
+
 /// A host that loses its power is silent first, and its connector leaves no record.
 #[test]
 fn a_message_is_not_sent_to_a_silent_connector_that_then_crashes() {
