@@ -8,9 +8,21 @@ use crate::link::LinkId;
 use crate::recovery::{ReceivedAck, SentFrame, SentPacket};
 use crate::stall::is_awaited_control;
 use crate::wire::Ack;
-use crate::{FourTuple, TransportError};
+use crate::{FourTuple, Side, TransportError};
 
 impl Connection {
+    /// Server: whether `frame` is one of the repetitions that our clients add to a feed's packets. Skipping
+    /// it keeps such a packet from loading the links of its connection.
+    pub(super) fn is_repeated_ack(&self, context: &EndpointContext, frame: &Ack<'_>) -> bool {
+        context.side == Side::Server
+            && self.peer.fleet_extension
+            && (self.paths.find_path(frame.path.unwrap_or_default())).is_some_and(|(_, path)| {
+                path.sent.is_repeated_ack(frame)
+                    && !path.has_indirect_ack()
+                    && path.sent.validate_ack(frame).is_ok()
+            })
+    }
+
     pub(super) fn handle_ack(
         &mut self,
         context: &mut EndpointContext,

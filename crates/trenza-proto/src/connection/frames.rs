@@ -42,6 +42,9 @@ impl Connection {
                     arrival.scope = UpdateScope::Connection;
                 }
             }
+            Frame::Ack(ack) if self.is_repeated_ack(context, &ack) => {
+                (arrival.scope, arrival.receive_time) = (previous_scope, None);
+            }
             Frame::Ack(ack) => {
                 self.handle_ack(context, arrival.route, &ack, arrival.receive_time.take())?;
                 if context.side == Side::Client
@@ -50,7 +53,9 @@ impl Connection {
                     refresh_backup_mappings(context, link);
                 }
             }
-            Frame::ReceiveTime(time) => arrival.receive_time = Some(time),
+            Frame::ReceiveTime(time) => {
+                (arrival.scope, arrival.receive_time) = (previous_scope, Some(time))
+            }
             Frame::ImmediateAck => {
                 if let Some(path) = self.paths.get_mut(arrival.path_index) {
                     path.request_pinned_ack(context.now);

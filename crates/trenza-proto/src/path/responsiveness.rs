@@ -43,6 +43,10 @@ impl Path {
             .get_or_insert((NonZeroU64::MIN.saturating_add(number), sent_time));
     }
 
+    pub(crate) fn has_indirect_ack(&self) -> bool {
+        self.first_indirect_ack.is_some()
+    }
+
     /// The number and send time of the first such packet, if an acknowledgment of `largest` on the
     /// path's own link covers it.
     pub(crate) fn take_indirect_ack(&mut self, largest: u64) -> Option<(u64, Instant)> {

@@ -127,6 +127,15 @@ impl SentPackets {
         self.packets.is_empty()
     }
 
+    /// Whether `ack` can change nothing: it repeats earlier frames, and no packet is in flight or watched.
+    pub(crate) fn is_repeated_ack(&self, ack: &Ack<'_>) -> bool {
+        self.is_empty()
+            && ack.largest < self.acknowledged_end
+            && self.retained.is_empty()
+            && !(self.loss_sample)
+                .is_some_and(|(number, _)| ack.ranges().any(|range| range.contains(&number)))
+    }
+
     pub(crate) fn largest_acknowledged(&self) -> Option<u64> {
         self.acknowledged_end.checked_sub(1)
     }
