@@ -115,6 +115,41 @@ fn known_issue_no_flow_stalls_during_an_upstream_overload() {
     check_no_flow_stalls(true);
 }
 
+/// The NAT's reboot without its transfers, which could yield.
+fn load_sparse_fleet() -> Scenario {
+    let mut scenario = load_scenario("nat_reboot_at_packet_limit.toml");
+    (scenario.vehicle_groups).retain(|group| !group.name.ends_with("loading"));
+    scenario
+}
+
+/// Without a limit on copies in a delay that no gateway reports, the factor is 12.
+#[test]
+fn unreported_delay_multiplies_the_packet_rate_by_less_than_six() {
+    let fault = "kind = 'set_link' \n at_s = 37 \n duration_s = 13 \n values = { rtt_ms = 1500 }";
+    let [steady_rate, rate] = [None, Some(fault)].map(|fault| {
+        let mut scenario = load_sparse_fleet();
+        (scenario.warmup_s, scenario.duration_s, scenario.drain_s) = (40.0, 50.0, 2.0);
+        (scenario.node_limit, scenario.checks) = (None, Vec::new());
+        scenario.faults = Vec::from_iter(fault.map(|fault| toml::from_str(fault).unwrap()));
+        let plan = Plan::new(scenario, 0.2, None).unwrap();
+        let report = Report::new(&plan, simulate(&plan).unwrap(), None);
+        report.backend.received_packets_per_s
+    });
+    assert!(
+        rate < 6.0 * steady_rate,
+        "rate = {rate}, steady_rate = {steady_rate}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "FAIL promise recovery_violation_count")]
+fn known_issue_no_flow_stalls_at_a_nat_reboot_on_nodes_that_feeds_keep_80_percent_busy() {
+    let mut scenario = load_sparse_fleet();
+    scenario.node_limit.as_mut().unwrap().packets_per_s = 1540;
+    let report = simulate_scenario(scenario);
+    assert!(report.is_success(), "{report}");
+}
+
 /// The node's packets per second from 110 to 120 s. A `fault` lies between 90 and 100 s. No flow may
 /// stall in that window, or from 80 s, when all have connected, until the fault.
 fn measure_final_packet_rate(packet_limit: u32, fault: Option<&str>, seed_offset: u64) -> f64 {

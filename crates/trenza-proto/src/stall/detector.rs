@@ -225,6 +225,18 @@ mod tests {
     }
 
     #[test]
+    fn scans_follow_the_spacing_of_probes_until_the_links_change() {
+        for (spacing_ms, expected_ms) in [(Some(0), 2050), (Some(400), 2400), (None, 2600)] {
+            let (mut detector, now) = (StallDetector::default(), to_instant(2000));
+            detector.on_scanned(now, to_instant(0), spacing_ms.map(Duration::from_millis));
+            detector.watch_targets(now);
+            assert_eq!(detector.next_scan(), to_instant(expected_ms));
+            detector.restart_attempts(now);
+            assert_eq!(detector.next_scan(), now);
+        }
+    }
+
+    #[test]
     fn first_backlog_is_probed_sooner_than_a_later_one() {
         let mut detector = StallDetector::default();
         detector.on_first_backlog(to_instant(0));
