@@ -41,8 +41,24 @@ Its vCPUs waited 802 and 91 s for the host; 0.2 had 5,547 stalls there with 310 
 
 - **The rebinding's packets cause the collapse.** It begins as readily during the handshakes, which take the machine to 27 to 29 cores, against 22 to 24 in a rebinding. Timers sustain it.
 - **Route probes and hedges need the link's budget.** In the collapse, all stream frames to the standby were about 1.5 packets a second. They have limits of their own, and no change was built.
-- **The search for a third gateway explains the stalls on busy nodes.** With nodes that feeds keep 80% busy, three seeds have 218, 312 and 364 stalls. Holding the search during a reported queue gave 212, 264 and 163, and was dropped.
-  Before the single route comparison and the earlier search, they had 81, 49 and 58, and before this entry's changes 64, 92 and 135.
+- **Holding the search during a reported queue is enough.** See below.
+
+## The early search for further gateways
+
+It began at a link's first overdue packet. With nodes that feeds keep 80% busy, 600 vehicles then made 634 sweeps and 169 dials in one rebinding, mostly before any report. Stalls on three seeds:
+
+| Variant | Stalls |
+| --- | --- |
+| Before this entry's changes | 64, 92, 135 |
+| With them | 81, 49, 58 |
+| With the early search | 346, 304, 228 |
+| That, without the deferred timers; without comparisons beside an overloaded standby | 355, 228, 304; 282, 254, 171 |
+| No early search while a queue is reported | 262, 338, 232 |
+| No search at all while a queue is reported | 212, 264, 163 |
+| Below 4 kB/s, it waits for one; two; three more probe timeouts | 235, 247, 218; 178, 115, 21; 65, 146, 148 |
+| The same, and none while a queue is reported (chosen, with three) | 216, 199, 164; 106, 54, 31; 56, 26, 65 |
+
+A sparse flow now asks further gateways up to three probe timeouts later. The full-size runs above had the early search without this change.
 
 ## Left
 

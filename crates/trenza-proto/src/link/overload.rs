@@ -101,6 +101,11 @@ impl LinkOverload {
         now < self.severe_end_time
     }
 
+    /// Whether the gateway reports a queue, or had a severe one whose next report may have been dropped.
+    pub(crate) fn explains_lateness(&self, now: Instant) -> bool {
+        !self.get_queue_delay(now).is_zero() || self.was_recently_severe(now)
+    }
+
     /// How much later than by `rtt` a packet that was sent at `sent_time` is overdue.
     pub(crate) fn get_ack_allowance(&self, sent_time: Instant, rtt: &RttEstimator) -> Duration {
         if !self.lasts_beyond(sent_time) {

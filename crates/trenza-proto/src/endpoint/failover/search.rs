@@ -13,6 +13,9 @@ use crate::endpoint::dial::{Purpose, Targets};
 use crate::link::{Link, LinkHealth, PeerId};
 use crate::{Class, DialId, Instant, InterfaceId};
 
+/// A link with little traffic is overdue after one lost or queued packet. Other gateways are asked only after
+/// this many further probe timeouts, in which a gateway can report its queue.
+const SPARSE_TIMEOUT_COUNT: u32 = 3;
 const ROUND_DURATION: Duration = Duration::from_secs(3);
 const ROUND_DELAY: Duration = Duration::from_secs(4);
 /// A failed link that drains its queue ends a search with each packet, and each next one would dial.
@@ -108,6 +111,10 @@ impl Client {
         else {
             return Instant::NEVER;
         };
+        // A reported queue explains the lateness, and a fleet's requests and handshakes would prolong it.
+        if (links.iter()).any(|(_, link)| link.overload.explains_lateness(now)) {
+            return Instant::NEVER;
+        }
         let is_late = |link: &Link| {
             matches!(
                 link.health.state(),
@@ -130,8 +137,9 @@ impl Client {
             .filter_map(|link| {
                 let own = links.get(links.find_on_interface(primary, link.route().interface)?)?;
                 let time = link.health.unhealthy_since();
-                // One lost probe of an idle link is no reason to ask other gateways.
-                let delay = link.probe_timeout() * u32::from(!link.queue.carries_realtime(now));
+                // Only a dense feed has several unanswered packets by then.
+                let is_dense = link.health.has_dense_traffic() && link.queue.carries_realtime(now);
+                let delay = link.probe_timeout() * SPARSE_TIMEOUT_COUNT * u32::from(!is_dense);
                 (is_late(own) && is_unanswered(time)).then(|| time + delay)
             });
         times.fold(Instant::NEVER, Instant::min)

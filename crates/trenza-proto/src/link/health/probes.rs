@@ -117,6 +117,11 @@ impl Health {
         self.max_idle_interval = interval.unwrap_or(Duration::MAX);
     }
 
+    /// Client: whether its traffic is high enough for the shortest interval of the standby's probes.
+    pub(crate) fn has_dense_traffic(&self) -> bool {
+        self.activity.standby_interval <= SPARE_PROBE_INTERVAL
+    }
+
     /// Client: returns whether the time of the next probe may have changed.
     pub(crate) fn set_activity(&mut self, activity: Activity) -> bool {
         activity != std::mem::replace(&mut self.activity, activity)
