@@ -50,12 +50,19 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
         })
         .map(|(host, port)| format!("{host}:{port}"))
         .with_context(|| format!("--url {url}: expected https://HOST:PORT"))?;
-    let token: Token = (fs_err::read_to_string(&arguments.token_file)?.parse())
+    let token: Token = (decode_text(&fs_err::read(&arguments.token_file)?).parse())
         .with_context(|| format!("--token-file {}", arguments.token_file.display()))?;
     // Explanatory text (RFC 7468 section 5.2), by which a second run recognizes the first one's result.
     let header = format!("Enrolled-With: {}\n", token.compute_id());
     let certificate_path = files.certificate.display();
+    let pending_path = files.private_key.with_added_extension("pending");
     if let Ok((identity, _)) = check_credentials(files, &config.state_directory, Role::Vehicle) {
+        // An earlier run may have ended just after it wrote the certificate.
+        if let Ok(pending) = fs_err::read_to_string(&pending_path)
+            && fs_err::read_to_string(&files.private_key)?.contains(&pending)
+        {
+            finish_enrolment(&config, &pending_path)?;
+        }
         if fs_err::read_to_string(&files.certificate).is_ok_and(|text| text.starts_with(&header)) {
             return Ok(writeln!(
                 stdout(),
@@ -72,7 +79,6 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
     for path in [&files.ca, &files.certificate, &files.private_key] {
         fs_err::create_dir_all(path.parent().unwrap_or(Path::new("")))?;
     }
-    let pending_path = files.private_key.with_added_extension("pending");
     let key = VehicleKey::load_or_create(&pending_path)?;
     let enrol = async {
         let socket = TcpStream::connect(&trenza::resolve_host(&address).await?[..]).await?;
@@ -87,20 +93,36 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
         result.with_context(|| format!("cannot enrol at {url} under the token's authority"))?;
     let change = stage_files(files, &token, &enrolment, &key, header)?;
     crate::cert::commit_change(change)?;
-    // The agent's user owns its state directory, and must be able to read the key.
-    if let (Ok(metadata), true) = (
-        config.state_directory.metadata(),
-        rustix::process::geteuid().is_root(),
-    ) {
-        fs_err::os::unix::fs::chown(&files.private_key, Some(metadata.uid()), None)?;
-    }
-    fs_err::remove_file(pending_path)?;
+    finish_enrolment(&config, &pending_path)?;
     let name = PeerIdentity::new(enrolment.certificates).name().to_owned();
     Ok(writeln!(
         stdout(),
         "enrolled as {name}; wrote {certificate_path} and {}",
         files.private_key.display()
     )?)
+}
+
+/// Gives the installed key to the agent's user, and then removes the sign of an unfinished run.
+fn finish_enrolment(config: &AgentConfig, pending_path: &Path) -> Result<()> {
+    // The agent's user owns its state directory, and must be able to read the key.
+    if let (Ok(metadata), true) = (
+        config.state_directory.metadata(),
+        rustix::process::geteuid().is_root(),
+    ) {
+        fs_err::os::unix::fs::chown(&config.tls.private_key, Some(metadata.uid()), None)?;
+    }
+    Ok(fs_err::remove_file(pending_path)?)
+}
+
+/// UTF-8, or UTF-16 after a byte order mark, which is what Windows PowerShell's `>` writes.
+fn decode_text(bytes: &[u8]) -> String {
+    let decode_unit = match bytes {
+        [0xff, 0xfe, ..] => u16::from_le_bytes,
+        [0xfe, 0xff, ..] => u16::from_be_bytes,
+        _ => return String::from_utf8_lossy(bytes).into_owned(),
+    };
+    let units = bytes.as_chunks().0.iter().copied().map(decode_unit);
+    String::from_utf16_lossy(&Vec::from_iter(units))
 }
 
 fn stage_files(

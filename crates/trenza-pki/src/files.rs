@@ -2,7 +2,7 @@
 //! new contents are durable.
 
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, lchown};
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::pem::PemObject;
@@ -28,6 +28,7 @@ impl Change {
     pub fn stage_file(&mut self, path: PathBuf, content: &str, mode: u32) -> Result<(), Error> {
         let write = || {
             let mut file = NamedTempFile::new_in(get_directory(&path))?;
+            inherit_owner(file.path())?;
             file.write_all(content.as_bytes())?;
             file.as_file()
                 .set_permissions(PermissionsExt::from_mode(mode))?;
@@ -77,6 +78,15 @@ fn get_directory(path: &Path) -> &Path {
     .unwrap_or(Path::new("."))
 }
 
+/// Gives what root has just created to the owner of its directory, as whom the certificate server runs.
+fn inherit_owner(path: &Path) -> io::Result<()> {
+    let owner = get_directory(path).metadata()?.uid();
+    if owner != 0 && path.symlink_metadata()?.uid() == 0 {
+        lchown(path, Some(owner), None)?;
+    }
+    Ok(())
+}
+
 pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     std::fs::File::open(get_directory(path))?.sync_all()
 }
@@ -86,6 +96,7 @@ pub(crate) fn create_directory(path: &Path) -> Result<(), Error> {
     if !path.is_dir() {
         create_directory(get_directory(path))?;
         fs_err::create_dir_all(path)?;
+        inherit_owner(path)?;
         sync_parent(path)?;
     }
     Ok(())

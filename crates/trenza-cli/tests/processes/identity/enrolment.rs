@@ -330,3 +330,83 @@ fn a_gateway_certificate_is_not_a_certificate_servers() {
     let result = verifier.verify_certificate_server(&gateway.certificates, now);
     assert_eq!(result, Err(rustls::CertificateError::InvalidPurpose.into()));
 }
+
+fn create_enrol_command(testbed: &mut Testbed, token: &[u8]) -> Command {
+    let files = toml::toml! { tls = { certificate = "own.pem", private_key = "own.key" } };
+    testbed.agents[0].merge_config(files).unwrap();
+    let path = testbed.directory().join("token");
+    std::fs::write(&path, token).unwrap();
+    let mut command = testbed.agents[0].create_command("enroll");
+    let url = format!("https://{}", get_server_address(testbed));
+    command.args(["--url", &url, "--token-file"]).arg(path);
+    command
+}
+
+#[test]
+fn enroll_finishes_a_run_that_was_killed_after_it_wrote_the_certificate() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let _server = start_server(&testbed);
+    let token = run_cert(&testbed, "token --name van");
+    let mut command = create_enrol_command(&mut testbed, token.as_bytes());
+    run_successfully(&mut command);
+    let [key, pending] = ["own.key", "own.key.pending"].map(|name| testbed.directory().join(name));
+    std::fs::copy(&key, &pending).unwrap();
+    let state_directory = testbed.agents[0].state_directory();
+    std::fs::create_dir_all(&state_directory).unwrap();
+    if rustix::process::geteuid().is_root() {
+        chown(&state_directory, Some(65532), None).unwrap();
+    }
+    assert!(run_successfully(&mut command).starts_with("already enrolled"));
+    assert!(
+        !pending.exists(),
+        "a later token would certify the same key"
+    );
+    let [key_owner, agent_user] = [key, state_directory].map(|path| path.metadata().unwrap().uid());
+    assert_eq!(key_owner, agent_user);
+}
+
+#[test]
+fn enroll_reads_a_token_as_editors_and_shells_save_it() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let _server = start_server(&testbed);
+    let token = run_cert(&testbed, "token --name van");
+    let text = format!("\u{feff}{} \r\n\r\n", token.trim());
+    for bytes in [
+        Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes)),
+        Vec::from_iter(text.encode_utf16().flat_map(u16::to_be_bytes)),
+        text.into_bytes(),
+        token.trim().into(),
+    ] {
+        let output = run_successfully(&mut create_enrol_command(&mut testbed, &bytes));
+        assert!(output.contains("enrolled as van"));
+    }
+    for bytes in [&b""[..], b"\xff\xfe\x00", &token.as_bytes()[..100]] {
+        assert_failure(&mut create_enrol_command(&mut testbed, bytes), "malformed");
+    }
+}
+
+#[test]
+fn the_files_of_every_command_belong_to_the_owner_of_the_authority() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let testbed = create_clean_testbed(1, 1, 200);
+    let directory = testbed.directory().join("served");
+    std::fs::create_dir(&directory).unwrap();
+    if rustix::process::geteuid().is_root() {
+        chown(&directory, Some(65532), None).unwrap();
+    }
+    for arguments in [
+        "init",
+        "intermediate",
+        "token --name van",
+        "issue --role vehicle --name truck",
+        "renewal --name truck --network 10.64.0.16/28",
+        "revoke --name truck",
+    ] {
+        run_cert(&testbed, &format!("{arguments} --directory served"));
+    }
+    let owner = directory.metadata().unwrap().uid().to_string();
+    let mut command = Command::new("find");
+    command.arg(directory).args(["!", "-uid", &owner]);
+    assert_eq!(run_successfully(&mut command), "");
+}

@@ -338,3 +338,38 @@ fn a_link_that_carries_only_realtime_carries_renewals_and_revocations() {
     wait_for_status(&testbed.agents[0], "/credentials/renewal/renewal_count", 1);
     wait_for_status(&testbed.agents[0], "/credentials/revoked_count", 1);
 }
+
+#[test]
+fn a_revoked_gateway_and_a_revoked_connector_carry_no_feed() {
+    let mut testbed = create_fleet(2, 1);
+    freeze_list_files(&mut testbed);
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    let connection = testbed.connect(0, Service::Monitor).unwrap();
+    run_cert(&testbed, "revoke --name connector.test");
+    assert!((&connection.client).read(&mut [0]).is_err());
+    for node in testbed.gateways.iter().chain(&testbed.agents) {
+        wait_for_status(node, "/credentials/revoked_count", 1);
+    }
+    run_cert(
+        &testbed,
+        "issue --role connector --name connector.test --renew",
+    );
+    testbed.connectors[0].start().unwrap();
+    let mut connection = None;
+    wait_until("the new certificate", || {
+        connection = testbed.connect(0, Service::Monitor).ok();
+        connection.is_some()
+    });
+    let connection = connection.unwrap();
+    exchange_bytes(&connection);
+
+    run_cert(&testbed, "revoke --name gateway.test");
+    for node in testbed.connectors.iter().chain(&testbed.agents) {
+        wait_for_status(node, "/credentials/revoked_count", 2);
+    }
+    let _ = (&connection.client).write_all(b"x");
+    let timeout = Some(Duration::from_secs(3));
+    connection.server.set_read_timeout(timeout).unwrap();
+    assert!(!matches!((&connection.server).read(&mut [0]), Ok(1)));
+}
