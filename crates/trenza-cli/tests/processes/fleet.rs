@@ -16,6 +16,7 @@ mod page_history;
 mod peers;
 mod random_faults;
 mod sites;
+mod stall_causes;
 
 use std::io::{Read, Write};
 use std::net::UdpSocket;

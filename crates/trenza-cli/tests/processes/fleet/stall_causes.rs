@@ -1,0 +1,112 @@
+//! A fault is either no stall, or a stall with its own cause.
+
+use serde_json::json;
+
+use super::events::{list_events, select_events, wait_for_event};
+use super::measured_feed::{MeasuredFeed, Route};
+use super::*;
+
+const FAULT_DURATION: Duration = Duration::from_secs(7);
+
+/// Asserts that the stalls which `inject_fault` brings about have only `allowed_causes`.
+#[track_caller]
+fn assert_causes(
+    route: Route,
+    allowed_causes: &[&str],
+    inject_fault: impl FnOnce(&mut MeasuredFeed),
+) {
+    let mut feed = MeasuredFeed::start(route, 7, |_| {});
+    // The standby's connection needs this long.
+    sleep(Duration::from_secs(4));
+    feed.take_max_age();
+    inject_fault(&mut feed);
+    wait_until("the feed", || feed.get_age() < Duration::from_millis(500));
+    let (max_age, agent) = (feed.take_max_age(), &feed.testbed.agents[0]);
+    if max_age > Duration::from_secs(5) {
+        wait_for_event(agent, json!({"type": "stall", "has_ended": true}));
+        assert!(agent.read_log().contains("stall ended"));
+    }
+    let events = list_events(agent, &[]);
+    println!("greatest age: {max_age:?}");
+    for event in &events {
+        println!("{} {}", event["time_ms"], event["description"]);
+    }
+    for stall in select_events(&events, &json!({"type": "stall"})) {
+        let later_causes = stall["later_causes"].as_array().into_iter().flatten();
+        for cause in later_causes.chain([&stall["cause"]]) {
+            assert!(allowed_causes.contains(&cause.as_str().unwrap()), "{stall}");
+        }
+    }
+}
+
+#[test]
+fn a_paused_gateway_is_blamed_on_nothing_else() {
+    for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
+        assert_causes(route, &["gateway"], |feed| {
+            let gateway = &feed.testbed.gateways[feed.find_gateway()];
+            gateway.send_signal(Signal::STOP).unwrap();
+            sleep(FAULT_DURATION);
+            gateway.send_signal(Signal::CONT).unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_crashed_gateway_is_blamed_on_nothing_else() {
+    for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
+        assert_causes(route, &["gateway"], |feed| {
+            let index = feed.find_gateway();
+            feed.testbed.gateways[index].kill();
+            sleep(FAULT_DURATION);
+        });
+    }
+}
+
+#[test]
+fn a_crashed_connector_is_blamed_on_no_link_or_gateway() {
+    for route in [Route::CONNECTOR_TCP, Route::new(true, true)] {
+        assert_causes(route, &["connector", "connection"], |feed| {
+            feed.testbed.connectors[0].kill();
+            sleep(FAULT_DURATION);
+            feed.testbed.connectors[0].start().unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_silent_source_is_no_stall() {
+    let mut feed = MeasuredFeed::start(Route::CONNECTOR_TCP, 7, |_| {});
+    feed.monitor = None;
+    sleep(FAULT_DURATION);
+    for node in feed.testbed.agents.iter().chain(&feed.testbed.gateways) {
+        let stalls = select_events(&list_events(node, &[]), &json!({"type": "stall"}));
+        assert!(stalls.is_empty(), "{stalls:#?}");
+    }
+}
+
+#[test]
+fn an_outage_of_a_udp_feed_is_blamed_on_the_links() {
+    assert_causes(Route::new(true, true), &["no_link"], |feed| {
+        feed.set_outages(&Direction::BOTH);
+        sleep(Duration::from_secs(15));
+        feed.set_outages(&[]);
+    });
+}
+
+#[test]
+fn an_outage_without_data_is_blamed_on_the_links() {
+    for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
+        let mut feed = MeasuredFeed::start(route, 7, |_| {});
+        feed.monitor = None;
+        sleep(FAULT_DURATION);
+        feed.set_outages(&Direction::BOTH);
+        sleep(Duration::from_secs(15));
+        feed.set_outages(&[]);
+        let pattern = json!({"type": "stall", "has_ended": true});
+        let stall = wait_for_event(&feed.testbed.agents[0], pattern);
+        assert!(
+            stall["cause"] == "no_link" && stall["later_causes"][0].is_null(),
+            "{stall}"
+        );
+    }
+}
