@@ -169,6 +169,7 @@ fn an_expired_vehicle_renews_once_an_operator_allows_it() {
         testbed.agents[0].read_log().contains("answered 403")
     });
     assert!(testbed.agents[0].read_log().contains("may only be renewed"));
+    assert!(testbed.connect(0, Service::Monitor).is_err());
 }
 
 #[test]
