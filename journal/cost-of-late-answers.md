@@ -58,10 +58,11 @@ It began at a link's first overdue packet. With nodes that feeds keep 80% busy, 
 | Below 4 kB/s, it waits for one; two; three more probe timeouts | 235, 247, 218; 178, 115, 21; 65, 146, 148 |
 | The same, and none while a queue is reported (chosen, with three) | 216, 199, 164; 106, 54, 31; 56, 26, 65 |
 
-A sparse flow now asks further gateways up to three probe timeouts later. The full-size runs above had the early search without this change.
+A sparse flow now asks further gateways up to three probe timeouts later. Of 3,000 random schedules with faults of nodes, 36 fail instead of 33. The full-size runs above had the early search without this change.
 
 ## Left
 
 - With the gateways on 8 vCPUs, 1.25 times their steady need, one full-size run never recovered from the first rebinding: 300,404 stalls. In a simulation behind a queue of 1.5 s, a gateway's timers still fire 10 times a second for each vehicle, 4 of them to poll a pending validation.
+- After a 20 s outage of 36 vehicles on the programs, feeds were current in 3.3 s on a gateway that was about 64% busy, and in 30 s on one at about 88%. Each is one run of a `dev` build.
 - In the first round trip of a sudden delay, nothing tells it from an outage. A vehicle then sends seven times its usual packets, half of them to the standby.
 - A vehicle's live blocks at the gateways are 7.9 kB in links, 3.1 kB in two connections, 5 kB in resumable streams and 2 kB in connection IDs. The standby doubles each, and none dominates. Memory was not reduced.
