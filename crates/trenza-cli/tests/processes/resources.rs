@@ -218,8 +218,8 @@ fn measure_upload(
     let start = Instant::now();
     upload(&testbed, &paths);
     let duration = start.elapsed();
-    let [agent_mib, gateway_mib] =
-        [&testbed.agents[0], &testbed.gateways[0]].map(estimate_release_memory_mib);
+    let agent_mib = estimate_release_memory_mib(&testbed.agents[0]);
+    let gateway_mib = get_peak_memory_mib(&testbed.gateways[0]);
     println!(
         "{} files: {duration:.1?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB",
         paths.len()
