@@ -59,6 +59,13 @@ pub fn find_cause(
     if answering_links.clone().all(|link| link.standby) {
         return (StallCause::Gateway, Some("only the standby answers".into()));
     }
+    // The gateway that answers need not be the standby: it may carry another class, such as uploads.
+    let has_silent_gateway = link_stats.iter().any(|stats| {
+        let mut others = answering_links.clone();
+        stats.path_count > 0
+            && !stats.standby
+            && others.all(|other| other.route.remote != stats.route.remote)
+    });
     match (feed.service_state, is_late_on_links) {
         (Some(ServiceState::Blocked), _) => (StallCause::Service, Some("it does not read".into())),
         (Some(ServiceState::Unhealthy), _) => (StallCause::Service, feed.error.clone()),
@@ -73,6 +80,10 @@ pub fn find_cause(
                 .map(|link| &*link.name);
             (StallCause::SlowLink, Some(Vec::from_iter(names).join(", ")))
         }
+        (_, None) if has_silent_gateway => (
+            StallCause::Gateway,
+            Some("only another gateway answers".into()),
+        ),
         (_, None) => (StallCause::Unknown, None),
     }
 }
