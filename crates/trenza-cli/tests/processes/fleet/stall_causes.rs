@@ -16,8 +16,6 @@ fn assert_causes(
     inject_fault: impl FnOnce(&mut MeasuredFeed),
 ) {
     let mut feed = MeasuredFeed::start(route, 7, |_| {});
-    // The standby's connection needs this long.
-    sleep(Duration::from_secs(4));
     feed.take_max_age();
     inject_fault(&mut feed);
     wait_until("the feed", || feed.get_age() < Duration::from_millis(500));
