@@ -1,7 +1,7 @@
 //! Keeps new TCP connections out of an outage.
 //!
-//! Invariant: a connection that is accepted in a known outage gets its stream only after that, and in
-//! a session that its connector has confirmed since. If a gateway or the connector had crashed
+//! Invariant: a connection that is accepted in a known outage gets its stream only after that, and once
+//! its connector, or a direct service's gateway, has answered since. If a gateway or the connector had crashed
 //! meanwhile, nobody could tell whether an earlier stream had arrived.
 
 use std::time::Duration;
@@ -28,11 +28,20 @@ impl Forward {
             stalled = Some(primary);
             sleep(CHECK_INTERVAL).await;
         }
-        if let Some(connection) = stalled
-            && let Some(Ok(session)) = self.client.session().now_or_never()
-        {
+        let Some(connection) = stalled else {
+            return;
+        };
+        if let Some(Ok(session)) = self.client.session().now_or_never() {
             // If `connection` has closed, the request goes through its successor.
-            self.client.replace_session(session.label(), &connection);
+            return self.client.replace_session(session.label(), &connection);
+        }
+        // Another connection's handshake with a restarted gateway ends this one's stall too.
+        let mut primary = self.dialer.watch_connection();
+        let is_replaced =
+            |each: &Option<Connection>| each.as_ref().map(Connection::id) != Some(connection.id());
+        tokio::select! {
+            _ = connection.ping_peer() => {}
+            () = primary.wait_for(is_replaced).map(drop) => {}
         }
     }
 

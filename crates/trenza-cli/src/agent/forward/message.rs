@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::warn;
 use trenza::resumable::{ResumableId, Session};
@@ -24,6 +24,10 @@ use crate::agent::dialer::Lease;
 
 /// What a forward reads to find the FINs behind its clients' backlogs.
 const MAX_READ_AHEAD_LENGTH: usize = 8 << 20;
+/// A forward accepts no connection while its refused messages take this much memory.
+const MAX_KEPT_LENGTH: usize = 32 << 20;
+/// What a message's task and socket take beside its bytes.
+const MESSAGE_OVERHEAD: usize = 16 << 10;
 /// The longest delay between two attempts of the oldest message, and between two queries.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// The same for queries to an absent gateway, each of which may cost a handshake with another.
@@ -42,6 +46,8 @@ pub(super) struct MessageQueue {
     /// Held by the oldest message that waits for a silent connector.
     silence_lock: Mutex<()>,
     pub read_ahead: ReadAheadBudget,
+    /// The memory of the messages that have been refused.
+    kept_length: watch::Sender<usize>,
 }
 
 impl Default for MessageQueue {
@@ -49,8 +55,26 @@ impl Default for MessageQueue {
         Self {
             turn: Mutex::default(),
             silence_lock: Mutex::default(),
+            kept_length: watch::Sender::new(0),
             read_ahead: ReadAheadBudget::new(MAX_READ_AHEAD_LENGTH),
         }
+    }
+}
+
+impl MessageQueue {
+    /// Meanwhile the listener's queue takes further clients, and then their `connect` waits or fails.
+    pub async fn wait_for_room(&self) {
+        let mut length = self.kept_length.subscribe();
+        drop(length.wait_for(|each| *each < MAX_KEPT_LENGTH).await);
+    }
+
+    /// Counts the message of `socket` until the result is dropped.
+    fn count_message(&self, socket: &ProgramSocket) -> impl Send {
+        let length = socket.count_copied_bytes() + MESSAGE_OVERHEAD;
+        self.kept_length.send_modify(|total| *total += length);
+        scopeguard::guard((), move |()| {
+            self.kept_length.send_modify(|total| *total -= length)
+        })
     }
 }
 
@@ -128,7 +152,7 @@ impl Forward {
     ) -> Result<()> {
         let deadline = Instant::now() + MESSAGE_TIMEOUT;
         let (mut turn, mut backoff) = (None, Backoff::new(MAX_RETRY_DELAY));
-        let mut is_first_failure = true;
+        let mut reservation = None;
         loop {
             let Failure { error, exposure } = failure;
             let prepare = async {
@@ -139,7 +163,10 @@ impl Forward {
                     return false;
                 }
                 feed_flow.record_failed_attempt(&error);
-                if std::mem::take(&mut is_first_failure) {
+                if reservation
+                    .replace(Some(self.messages.count_message(socket)))
+                    .is_none()
+                {
                     let service = self.config.service.as_str();
                     let reason =
                         Refusal::find(&error).map_or(error.to_string(), |each| each.to_string());
@@ -160,6 +187,10 @@ impl Forward {
                 result = &mut attempt => Some(result),
                 () = sleep(REFUSAL_TIMEOUT) => None,
             };
+            if result.is_none() {
+                // A service may have it, and may keep its connection open for any time.
+                reservation.iter_mut().for_each(|each| drop(each.take()));
+            }
             if !matches!(result, Some(Err(_)))
                 && let Some(mut success_time) = turn.take()
             {

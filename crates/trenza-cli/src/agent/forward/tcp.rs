@@ -40,7 +40,10 @@ impl Forward {
                 forward.record_close(client, result);
             }));
         };
-        let accept = || accept_with_retry(self.config.class.into(), || listener.accept());
+        let accept = async || {
+            self.messages.wait_for_room().await;
+            accept_with_retry(self.config.class.into(), || listener.accept()).await
+        };
         while let Some(client) = self.drain.run_until_cancelled(accept()).await {
             serve_client(client);
         }

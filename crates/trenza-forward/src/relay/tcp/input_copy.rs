@@ -106,7 +106,10 @@ impl ProgramSocket {
     /// and [`check_for_message`](Self::check_for_message), which leaves the socket readable.
     pub fn rewind(&self) {
         self.update(|each| {
-            (each.input_copy.iter_mut()).for_each(|copy| copy.position = 0);
+            if let Some(copy) = &mut each.input_copy {
+                copy.position = 0;
+                copy.bytes.shrink_to_fit();
+            }
             (each.has_forwarded_fin, each.is_stream_empty) = (false, false);
             each.outbound.handle_restart();
         });
@@ -132,6 +135,19 @@ impl ProgramSocket {
     /// Like [`check_for_message`](Self::check_for_message), but reads nothing, and so misses a hidden FIN.
     pub fn has_closed_message(&self) -> bool {
         self.has_complete_message() && self.is_client_open() != Some(true)
+    }
+
+    /// Whether flow control may hold back the FIN of a client that has closed.
+    pub(super) fn may_hide_fin(&self) -> bool {
+        let has_backlog =
+            || count_unread_bytes(self.as_raw_fd()).unwrap_or(0) >= MIN_BACKLOG_LENGTH;
+        self.is_client_open()
+            .map_or_else(has_backlog, |is_open| !is_open)
+    }
+
+    /// The memory that the copy takes.
+    pub fn count_copied_bytes(&self) -> usize {
+        self.inspect(|each| (each.input_copy.as_ref()).map_or(0, |copy| copy.bytes.capacity()))
     }
 
     fn is_client_open(&self) -> Option<bool> {

@@ -396,7 +396,9 @@ impl ProgramSocket {
         };
         let (is_reset, is_stream_empty) =
             self.inspect(|each| (each.inbound.is_reset(), each.is_stream_empty));
-        let may_have_closed = self.has_fin() || (is_reset && has_input);
+        let may_have_closed = self.has_fin()
+            || (is_reset && has_input)
+            || (!is_reset && self.role == Role::Client && self.may_hide_fin());
         // The other relay acknowledges a request before it has a connection to the service.
         let is_delivered = is_stream_empty
             && self.count_unread_bytes() == 0
