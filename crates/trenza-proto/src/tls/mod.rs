@@ -9,6 +9,8 @@ mod verifier;
 
 use std::sync::Arc;
 
+#[cfg(not(test))]
+use aes::hardware_accelerated as has_aes_instructions;
 use rustls::client::Resumption;
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
@@ -19,6 +21,8 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, Error, ServerConfig};
 
 use crate::crypto::AES_128_GCM_SUITE;
+#[cfg(test)]
+use cipher_tests::has_aes_instructions;
 pub use revocation::{encode_pem_sections, encode_revocation_lists, is_self_signed};
 pub use revocation_bundle::RevocationBundle;
 pub use server::ServerTls;
@@ -131,7 +135,8 @@ pub fn build_server_with_verifier(
             credentials.private_key.clone_key(),
         )?;
     config.alpn_protocols = vec![ALPN.to_vec()];
-    config.ignore_client_order = true;
+    // ChaCha20 is chosen if either end lacks AES instructions.
+    config.ignore_client_order = !has_aes_instructions();
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.ticketer = Arc::new(Ticketer::new(
         &ticket_secret.unwrap_or_else(rand::random),
@@ -145,16 +150,28 @@ pub fn build_server_with_verifier(
 /// An ML-KEM key share would spread the ClientHello over two datagrams. P-384 is left out because
 /// a rustls server ranks it above X25519, and spends a HelloRetryRequest round trip to get it.
 fn build_provider() -> Arc<CryptoProvider> {
+    let has_aes_instructions = has_aes_instructions();
+    let mut cipher_suites = vec![
+        rustls::SupportedCipherSuite::Tls13(&AES_128_GCM_SUITE),
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+    ];
+    // In software, ChaCha20-Poly1305 is faster than AES-GCM.
+    cipher_suites.insert(
+        if has_aes_instructions {
+            cipher_suites.len()
+        } else {
+            0
+        },
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    );
     Arc::new(CryptoProvider {
-        cipher_suites: vec![
-            rustls::SupportedCipherSuite::Tls13(&AES_128_GCM_SUITE),
-            cipher_suite::TLS13_AES_256_GCM_SHA384,
-            cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
-        ],
+        cipher_suites,
         kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
         ..default_provider()
     })
 }
 
+#[cfg(test)]
+mod cipher_tests;
 #[cfg(test)]
 pub(crate) mod tests;
