@@ -58,8 +58,8 @@ pub use connection::ConnectionRef;
 pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
 pub use endpoint::{
-    ClientConfig, Endpoint, GatewayRecord, InterfaceConfig, InterfaceTraffic, NodeUsage,
-    ServerConfig, ServerLimits, SharedAddress, WorkerMessage,
+    ClassCapacity, ClientConfig, Endpoint, GatewayRecord, InterfaceConfig, InterfaceTraffic,
+    NodeUsage, ServerConfig, ServerLimits, SharedAddress, WorkerMessage,
 };
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};

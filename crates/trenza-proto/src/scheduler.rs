@@ -5,6 +5,7 @@
 //! no such bytes, or the peer's window does not reach them, the slower path stays idle, so it can
 //! neither delay delivery nor block the window.
 
+mod admission;
 mod assignment;
 mod backup;
 mod mirror;
@@ -16,9 +17,10 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use admission::{admit_choices, promote_preferred_backup};
 pub(crate) use assignment::{Scheduler, SendOpportunity};
 pub(crate) use backup::AGE_MARGIN;
-use backup::{BackupDemand, BackupEstimate, promote_fastest_backup};
+use backup::{BackupDemand, BackupEstimate};
 pub(crate) use mirror::{Mirror, refresh_backup_mappings};
 pub(crate) use redundancy::Redundancy;
 
@@ -35,6 +37,8 @@ const BULK_SKIP_MARGIN: f32 = 0.02;
 const EXCESS_LOSS_WEIGHT: f32 = 6.0;
 /// Added to the predicted arrival on a link with an overdue packet.
 const SUSPECT_PENALTY: Duration = Duration::from_millis(50);
+/// Payload bytes in 100 bytes of full packets.
+pub(crate) const PAYLOAD_PERCENT: f32 = 96.0;
 
 /// A path that may carry a class.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +46,9 @@ pub(crate) struct Choice {
     pub(crate) path_index: usize,
     pub(crate) link: LinkId,
     pub(crate) is_backup: bool,
+    cost: u8,
+    /// A cheaper path works, so `arrival` includes a margin.
+    is_overflow: bool,
     /// The peer ignores the path, although its link works.
     is_unresponsive: bool,
     is_undersized: bool,
@@ -125,6 +132,8 @@ impl Ranking {
                     path_index,
                     link: link_id,
                     is_backup: path.policy().backup,
+                    cost: path.policy().cost,
+                    is_overflow: false,
                     is_unresponsive: path.is_unresponsive(),
                     is_undersized: link.mtu.is_undersized(),
                     arrival: predict_arrival(path, link, class),
@@ -137,25 +146,11 @@ impl Ranking {
         if has_undersized && class != Class::Realtime && choices.iter().any(is_full_size) {
             choices.retain(|choice| is_full_size(choice));
         }
-        promote_fastest_backup(&mut choices, links);
-        let regular = choices
-            .iter()
-            .copied()
-            .find(|choice| !choice.is_backup && !choice.is_unresponsive);
-        let mut spare_backup = None;
-        if let Some(regular) = regular.filter(|_| !is_stall_probe) {
-            choices.retain(|choice| {
-                let replaces_silent_link = choice.arrival < regular.arrival
-                    && (links.get(choice.link))
-                        .is_some_and(|link| link.rtt.min() < backup_rtt_limit);
-                let is_spare = choice.is_backup
-                    && !replaces_silent_link
-                    && !(class == Class::Realtime
-                        && is_clearly_sooner(now, links, *choice, regular));
-                spare_backup = spare_backup.or(is_spare.then_some(*choice));
-                !is_spare
-            });
-        }
+        promote_preferred_backup(&mut choices, links);
+        let spare_backup = match is_stall_probe {
+            true => None,
+            false => admit_choices(now, links, class, &mut choices, backup_rtt_limit),
+        };
         Self {
             class,
             choices,
@@ -234,6 +229,24 @@ impl Ranking {
         Duration::try_from_secs_f32(seconds).unwrap_or_default()
     }
 
+    /// The payload bytes per second that higher classes leave on all paths, and the mean queue at their
+    /// bottlenecks.
+    pub(crate) fn measure_share(&self, now: Instant, links: &Links) -> (u64, Duration) {
+        let (mut total_rate, mut queued_bytes) = (0.0, 0.0);
+        for link in self.choices.iter().filter_map(|each| links.get(each.link)) {
+            let congestion = &link.congestion;
+            let rate = (link.queue).compute_available_rate(now, self.class, congestion.rate())
+                * (1.0 - congestion.loss_rate());
+            total_rate += rate;
+            queued_bytes += rate * congestion.queue_delay(now).as_secs_f32();
+        }
+        let delay = Duration::try_from_secs_f32(queued_bytes / total_rate);
+        (
+            (total_rate * PAYLOAD_PERCENT / 100.0) as u64,
+            delay.unwrap_or_default(),
+        )
+    }
+
     /// The bytes of one connection that the paths before `rank` deliver before that path delivers one.
     pub(crate) fn compute_skip(&self, now: Instant, links: &Links, rank: usize) -> u64 {
         let Some((own, slower)) = self
@@ -274,19 +287,6 @@ impl Ranking {
             .take(rank)
             .map(count_bytes)
             .fold(0, u64::saturating_add)
-    }
-}
-
-/// Whether `backup` is predicted to deliver more than `AGE_MARGIN` before `regular`.
-fn is_clearly_sooner(now: Instant, links: &Links, backup: Choice, regular: Choice) -> bool {
-    let Some((link, backup_link)) = links.get(regular.link).zip(links.get(backup.link)) else {
-        return false;
-    };
-    let limit = backup.arrival + AGE_MARGIN;
-    // The latest sample must agree, because the average of an idle link stays high long after a spike.
-    regular.arrival > limit && {
-        let shared_delay = BackupEstimate::new(now, link, backup_link, 0).compute_shared_delay();
-        link.get_latest_delay() > limit + link.rtt.min() / 2 + shared_delay
     }
 }
 

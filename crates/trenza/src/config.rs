@@ -36,6 +36,9 @@ pub struct LinkConfig {
     pub backup: bool,
     /// The classes that it may carry.
     pub classes: ClassSet,
+    /// Orders the links by price. `bulk` uses only the cheapest that work, `standard` and `video` add
+    /// dearer ones for a backlog, and `realtime` ignores it except among backups.
+    pub cost: u8,
 }
 
 impl LinkConfig {
@@ -46,6 +49,7 @@ impl LinkConfig {
             source,
             backup: false,
             classes: ClassSet::ALL,
+            cost: 0,
         }
     }
 }
@@ -62,8 +66,8 @@ pub struct ClientConfig {
     pub roles: PeerRoles,
     /// The ALPN protocol, of 1 to 255 bytes, which must be the same at both ends. By default `trenza/1`.
     pub alpn_protocol: Vec<u8>,
-    /// The links, whose indexes are the [`InterfaceId`](crate::InterfaceId)s. By default one, of
-    /// [`LinkSource::Any`].
+    /// The links, whose indexes are the [`InterfaceId`](crate::InterfaceId)s until
+    /// [`set_links`](crate::Endpoint::set_links) changes the list. By default one, of [`LinkSource::Any`].
     pub links: Vec<LinkConfig>,
     /// Holds the secret with which a restarted client resets its old connections at once, and what it has
     /// learnt about the gateways.

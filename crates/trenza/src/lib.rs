@@ -64,11 +64,11 @@ pub use stream::{
 pub use trenza_proto::pki;
 pub use trenza_proto::tls::{Credentials, PeerRoles, PeerVerifier};
 pub use trenza_proto::{
-    Class, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats, EndpointStats,
-    ErrorCode, FourTuple, GatewayId, InterfaceId, InterfaceTraffic, InvalidSite, LinkHealth,
-    LinkStats, PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError, RealtimeStatus,
-    SendDatagramError, ServerLimits, SharedAddress, Site, StreamId, TransportConfig,
-    TransportError, WriteError,
+    Class, ClassCapacity, ClassSet, CongestionAlgorithm, ConnectionError, ConnectionStats,
+    EndpointStats, ErrorCode, FourTuple, GatewayId, InterfaceId, InterfaceTraffic, InvalidSite,
+    LinkHealth, LinkStats, PathEvent, PathId, PathStats, PeerIdentity, QlogSink, ReadError,
+    RealtimeStatus, SendDatagramError, ServerLimits, SharedAddress, Site, StreamId,
+    TransportConfig, TransportError, WriteError,
 };
 pub use worker::Connection;
 pub use worker::{Suspension, SuspensionError};

@@ -78,6 +78,7 @@ impl Client {
             .collect();
         let interfaces = links.map(|link| InterfaceConfig {
             backup: link.is_backup,
+            cost: 0,
             classes: if link.is_metered {
                 ClassSet::from_iter([Class::Realtime])
             } else {

@@ -9,7 +9,7 @@ use super::Connection;
 use crate::context::EndpointContext;
 use crate::control::Control;
 use crate::path::PathState;
-use crate::scheduler::{Ranking, compute_repair_share};
+use crate::scheduler::{PAYLOAD_PERCENT, Ranking, compute_repair_share};
 use crate::{
     Class, CongestionAlgorithm, ConnectionError, ConnectionStats, Direction, Instant, PathStats,
     PeerIdentity, ReadError, RealtimeStatus, SendDatagramError, StreamId, WriteError,
@@ -17,8 +17,6 @@ use crate::{
 
 /// Unsent data covers this long beyond the RTTs, so that a late application task leaves no link idle.
 const SEND_WINDOW_MARGIN: Duration = Duration::from_millis(10);
-/// Payload bytes in 100 bytes of full packets.
-const PAYLOAD_PERCENT: f32 = 96.0;
 
 /// A connection, borrowed from its [`Endpoint`](crate::Endpoint).
 ///

@@ -1,8 +1,11 @@
 //! Entering the connection in the queues of the links that should carry its pending frames.
 
+use std::time::Duration;
+
 use super::Connection;
-use crate::RealtimeStatus;
 use crate::context::EndpointContext;
+use crate::scheduler::Ranking;
+use crate::{Class, RealtimeStatus};
 
 impl Connection {
     pub(super) fn schedule(&mut self, context: &mut EndpointContext) {
@@ -21,6 +24,20 @@ impl Connection {
             {
                 path.enqueue(&mut context.links, self.handle, class, 0);
             }
+        }
+    }
+
+    /// See [`Ranking::measure_share`].
+    pub(crate) fn measure_share(&self, context: &EndpointContext, class: Class) -> (u64, Duration) {
+        let (now, links) = (context.now, &context.links);
+        Ranking::for_data(now, &self.paths, links, class).measure_share(now, links)
+    }
+
+    /// The bytes of `class` that wait for a link.
+    pub(crate) fn count_unsent_bytes(&self, class: Class) -> u64 {
+        match self.close_reason() {
+            None => self.streams.backlog(class) + self.datagrams.backlog(class),
+            Some(_) => 0,
         }
     }
 

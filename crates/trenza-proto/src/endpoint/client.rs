@@ -297,7 +297,11 @@ impl Core {
 
 impl Endpoint {
     /// Runs `change` if the endpoint is a client.
-    fn update_client(&mut self, now: Instant, change: impl FnOnce(&mut Client, &mut Core)) {
+    pub(super) fn update_client(
+        &mut self,
+        now: Instant,
+        change: impl FnOnce(&mut Client, &mut Core),
+    ) {
         self.core.context.advance_time(now);
         if let Role::Client(client) = &mut self.role {
             change(client, &mut self.core);

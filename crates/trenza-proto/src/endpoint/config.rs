@@ -17,6 +17,16 @@ pub struct InterfaceConfig {
     pub backup: bool,
     /// The classes that it carries, in both directions.
     pub classes: ClassSet,
+    /// Orders the interfaces by price. `bulk` uses only the cheapest that work, `standard` and `video` add
+    /// dearer ones for a backlog, and `realtime` ignores it except among backups.
+    pub cost: u8,
+}
+
+impl InterfaceConfig {
+    /// Whether it is a regular interface for every class, at any cost.
+    pub(crate) fn is_unrestricted(self) -> bool {
+        !self.backup && self.classes == ClassSet::ALL
+    }
 }
 
 impl Default for InterfaceConfig {
@@ -24,6 +34,7 @@ impl Default for InterfaceConfig {
         Self {
             backup: false,
             classes: ClassSet::ALL,
+            cost: 0,
         }
     }
 }

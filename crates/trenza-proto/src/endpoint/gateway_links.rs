@@ -237,7 +237,8 @@ fn compute_substitution_end(now: Instant, link: &Link, backup: &Link) -> Instant
     let backup_rtt = backup.rtt.min();
     // The minimum takes up to 20 s to follow a longer route.
     let is_slower = link.get_current_rtt() > backup_rtt + STANDBY_RTT_MARGIN;
-    let is_preferred = !link.policy().backup || link.rtt.min() < backup_rtt;
+    let is_preferred = !link.policy().backup
+        || (link.policy().cost, link.rtt.min()) < (backup.policy().cost, backup_rtt);
     if !is_preferred || !link.is_working() || is_slower {
         return Instant::ZERO;
     }
@@ -300,9 +301,8 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
     let has_regular_link = context.links.list_peer_links(gateway).any(|link| {
         !link.policy().backup && link.is_working() && !link.is_slow_and_silent(context.now)
     });
-    let is_primary = |link: &Link| {
-        link.policy() == InterfaceConfig::default() && link.health.state() == LinkHealth::Healthy
-    };
+    let is_primary =
+        |link: &Link| link.policy().is_unrestricted() && link.health.state() == LinkHealth::Healthy;
     let primary = ids
         .iter()
         .filter_map(|id| {

@@ -12,6 +12,7 @@ mod gateway_links;
 mod handshake_queue;
 mod identities;
 mod isolation;
+mod link_policy;
 mod modem;
 mod move_pacing;
 mod node_usage;
@@ -35,6 +36,7 @@ use std::sync::Arc;
 
 pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
 pub use directory::{GatewayRecord, SharedAddress};
+pub use link_policy::ClassCapacity;
 pub use node_usage::NodeUsage;
 pub(crate) use node_usage::SharedCounter;
 pub use server::WorkerMessage;

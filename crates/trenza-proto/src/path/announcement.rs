@@ -1,9 +1,10 @@
-//! A client tells the server about a path when it opens, and when a NAT has rebound it.
+//! A client tells the server about a path when it opens, when a NAT has rebound it, and when its policy
+//! changes.
 
 use super::Path;
 use crate::link::{Link, Links};
-use crate::wire::{Frame, Writer};
-use crate::{InterfaceConfig, PathId};
+use crate::wire::{Frame, PathPolicy, Writer};
+use crate::{ClassSet, InterfaceConfig, PathId};
 
 const MAX_INDIRECT_ACKS: u8 = 4;
 
@@ -18,6 +19,10 @@ pub(crate) struct Announcement {
     status_sequence: u32,
     /// Acknowledgments that came on other links.
     indirect_ack_count: u8,
+    /// Counts the changes of the policy on one link.
+    revision: u8,
+    /// See [`PathPolicy`].
+    pub(super) withheld: ClassSet,
 }
 
 impl Announcement {
@@ -46,8 +51,21 @@ impl Announcement {
         }
     }
 
+    /// Announces a change of the link's policy, or of the `withheld` classes.
+    pub(super) fn revise(&mut self, withheld: ClassSet) {
+        self.withheld = withheld;
+        self.revision = self.revision.wrapping_add(1);
+        self.status_sequence += 1;
+        self.start(1);
+    }
+
+    /// Differs from those of the recent epochs and revisions, whose acknowledgments say nothing of this one.
+    fn get_version(&self) -> u8 {
+        self.epoch ^ self.revision.reverse_bits()
+    }
+
     /// Writes the announcement of `path`, with its `policy` if the server supports multipath. Returns
-    /// the epoch for `on_acknowledged`.
+    /// the version for `on_acknowledged`.
     pub(crate) fn write_frames(
         &mut self,
         path: PathId,
@@ -57,8 +75,11 @@ impl Announcement {
     ) -> u8 {
         self.unsent_count = self.unsent_count.saturating_sub(1);
         writer.put_frame(&Frame::Ping);
-        if let Some(InterfaceConfig { backup, classes }) =
-            policy.filter(|_| self.status_sequence > 0)
+        if let Some(InterfaceConfig {
+            backup,
+            classes,
+            cost,
+        }) = policy.filter(|_| self.status_sequence > 0)
         {
             let sequence = self.status_sequence.into();
             writer.put_frame(&Frame::PathStatus {
@@ -67,16 +88,17 @@ impl Announcement {
                 backup,
             });
             if has_fleet_extension {
-                writer.put_frame(&Frame::PathClasses { path, classes });
+                let policy = PathPolicy::new(classes, self.withheld, cost);
+                writer.put_frame(&Frame::PathClasses { path, policy });
             }
         }
-        self.epoch
+        self.get_version()
     }
 
     /// An acknowledgment that `is_indirect` came on another link, so the server may have seen only a
     /// forged copy's address.
-    pub(crate) fn on_acknowledged(&mut self, epoch: u8, is_indirect: bool) {
-        if epoch == self.epoch && self.is_unacknowledged {
+    pub(crate) fn on_acknowledged(&mut self, version: u8, is_indirect: bool) {
+        if version == self.get_version() && self.is_unacknowledged {
             self.indirect_ack_count += u8::from(is_indirect);
             self.is_unacknowledged = is_indirect && self.indirect_ack_count < MAX_INDIRECT_ACKS;
             self.unsent_count = self.is_unacknowledged.into();
@@ -112,6 +134,15 @@ mod tests {
         announcement.on_acknowledged(1, false);
         announcement.on_lost();
         assert!(!announcement.is_due());
+    }
+
+    #[test]
+    fn acknowledgment_of_an_earlier_policy_is_ignored() {
+        let mut announcement = Announcement::default();
+        let version = announcement.get_version();
+        announcement.revise(ClassSet::EMPTY);
+        announcement.on_acknowledged(version, false);
+        assert!(announcement.is_due());
     }
 
     #[test]

@@ -4,9 +4,8 @@
 
 use std::time::Duration;
 
-use super::Choice;
 use crate::Instant;
-use crate::link::{Link, Links};
+use crate::link::Link;
 
 /// The age beyond the best unloaded RTT that is tolerated. It covers a busy peer's acknowledgment
 /// delay and the repair of one loss on a cellular link.
@@ -23,20 +22,6 @@ const BACKUP_JITTER: Duration = Duration::from_millis(80);
 /// A backup is kept for as long again as it was needed, within these limits.
 const MIN_HOLD: Duration = Duration::from_millis(300);
 const MAX_HOLD: Duration = Duration::from_secs(2);
-
-/// Without a regular path, the fastest of several backups takes that role, so that the others stay unused
-/// while it suffices. The unloaded RTT decides, because one lost packet changes the predicted arrival.
-pub(super) fn promote_fastest_backup(choices: &mut [Choice], links: &Links) {
-    let responsive = choices.iter().filter(|choice| !choice.is_unresponsive);
-    if responsive.clone().all(|choice| choice.is_backup)
-        && responsive.count() > 1
-        && let Some(fastest) = (choices.iter_mut())
-            .filter(|choice| !choice.is_unresponsive)
-            .min_by_key(|choice| links.get(choice.link).map(|link| link.rtt.min()))
-    {
-        fastest.is_backup = false;
-    }
-}
 
 /// What the sender knows about the choice between its regular links and one backup.
 #[derive(Clone, Copy, Debug)]

@@ -188,7 +188,11 @@ impl Scheduler<'_> {
                 .links
                 .get(other.link)
                 .is_some_and(|other| other.rtt.smoothed() < 2 * link.rtt.smoothed());
-            let target = if is_timely { other } else { own };
+            let target = if is_timely && !other.is_overflow {
+                other
+            } else {
+                own
+            };
             if !self.streams.is_window_full(chunk.id)
                 || !context
                     .links

@@ -6,7 +6,7 @@ use super::frame_type::*;
 use super::{
     Ack, Frame, MAX_STREAM_COUNT, MAX_VARINT, Reader, ResetToken, StreamFrame, varint_length,
 };
-use crate::{ClassSet, Direction, ErrorCode, PathId, StreamId, TransportError};
+use crate::{Direction, ErrorCode, PathId, StreamId, TransportError};
 
 /// The frames of a packet's payload. A run of padding is one frame; an error is the last item.
 #[derive(Clone, Debug)]
@@ -164,7 +164,7 @@ impl<'a> Frames<'a> {
             },
             PATH_CLASSES => Frame::PathClasses {
                 path: self.read_path()?,
-                classes: ClassSet::from_bits(self.read_varint()? as u8),
+                policy: super::PathPolicy(self.read_varint()? as u16),
             },
             INSTANCE => Frame::Instance(self.read_u64()?),
             RECEIVE_TIME => Frame::ReceiveTime(self.read_u32()?),

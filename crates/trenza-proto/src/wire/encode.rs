@@ -92,8 +92,8 @@ impl Writer<'_> {
                     IpAddr::V6(ip) => self.put_fields(&[kind, sequence], &[&ip.octets(), &port]),
                 }
             }
-            Frame::PathClasses { path, classes } => {
-                self.put_fields(&[kind, path.0.into(), classes.bits().into()], &[])
+            Frame::PathClasses { path, policy } => {
+                self.put_fields(&[kind, path.0.into(), policy.0.into()], &[])
             }
         }
     }

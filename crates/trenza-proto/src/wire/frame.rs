@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
+use super::PathPolicy;
 use super::frame_type::*;
 use super::{Ack, ConnectionId, ResetToken};
-use crate::{ClassSet, Direction, PathId, StreamId};
+use crate::{Direction, PathId, StreamId};
 
 /// A frame of RFC 9000 section 19 or of an extension. Fields are those of the specification.
 ///
@@ -67,10 +68,10 @@ pub enum Frame<'a> {
         sequence: u64,
         address: SocketAddr,
     },
-    /// Fleet extension: the classes that the peer may send on `path`.
+    /// Fleet extension: the classes that the peer may send on `path`, and its cost.
     PathClasses {
         path: PathId,
-        classes: ClassSet,
+        policy: PathPolicy,
     },
     /// Fleet extension: a number that tells the sender from a predecessor whose connections it
     /// cannot reset.

@@ -12,6 +12,7 @@ mod frame_type;
 mod header;
 mod identifiers;
 mod parameters;
+mod path_policy;
 mod reader;
 mod writer;
 
@@ -26,6 +27,7 @@ pub use header::{
 pub(crate) use header::{KEY_PHASE_BIT, LONG_HEADER_BIT, RETRY_TAG_LENGTH, write_retry_header};
 pub use identifiers::{ConnectionId, ResetToken};
 pub use parameters::TransportParameters;
+pub use path_policy::PathPolicy;
 pub(crate) use reader::Reader;
 pub use writer::{Writer, varint_length};
 

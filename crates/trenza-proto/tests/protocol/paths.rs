@@ -53,6 +53,7 @@ fn a_metered_link_carries_only_realtime_and_only_when_it_is_the_last() {
     setup.client.interfaces[1] = InterfaceConfig {
         backup: true,
         classes: ClassSet::from_iter([Class::Realtime]),
+        cost: 0,
     };
     let mut network = setup.start();
     let [monitor, command] = start_two_way_feed(&mut network, Class::Realtime);

@@ -18,6 +18,7 @@ pub fn build_cluster(node_count: u8) -> Setup {
     setup.client.interfaces[SATELLITE] = InterfaceConfig {
         backup: true,
         classes: ClassSet::from_iter([Class::Realtime]),
+        cost: 0,
     };
     setup
 }

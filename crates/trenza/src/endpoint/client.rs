@@ -6,7 +6,7 @@ use std::time::Instant;
 use rustls::pki_types::ServerName;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use trenza_proto::{self as proto, InterfaceConfig};
+use trenza_proto as proto;
 
 use super::{Endpoint, EndpointState, Role};
 use crate::config::check_transport;
@@ -14,10 +14,10 @@ use crate::credentials::{CredentialMonitor, CredentialReloader, TlsSettings};
 use crate::gateway_records::load_gateway_records;
 use crate::installation::register_process;
 use crate::network::saved_addresses::load_saved_addresses;
-use crate::network::{Monitor, Resolver, parse_gateways};
+use crate::network::{Monitor, Resolver, parse_gateways, replace_links};
 use crate::secret::load_secret;
 use crate::worker::{Driver, Worker, create_inbox};
-use crate::{ClientConfig, EndpointError, LinkSource, PeerIdentity};
+use crate::{ClientConfig, EndpointError, LinkConfig, LinkSource, PeerIdentity};
 
 const MAX_LINK_COUNT: usize = 16;
 
@@ -44,16 +44,12 @@ impl Endpoint {
             monitor: CredentialMonitor::new(&identity, config.state_directory.as_deref()),
             key_log: config.key_log,
         };
-        let interfaces = config.links.iter().map(|link| InterfaceConfig {
-            backup: link.backup,
-            classes: link.classes,
-        });
         let secret = load_secret(config.state_directory.as_deref())?;
         let mut proto_config = proto::ClientConfig::new(
             settings.build_client(&credentials)?,
             server_name,
             Vec::new(),
-            interfaces.collect(),
+            Vec::new(),
             secret,
         );
         proto_config.transport = Arc::new(config.transport);
@@ -64,6 +60,9 @@ impl Endpoint {
             register_process(&mut endpoint, directory, &secret);
         }
         let worker = Worker::new(endpoint, Instant::now());
+        let mut links = Vec::new();
+        worker
+            .update(|state, now| replace_links(&mut links, config.links, &mut state.endpoint, now));
         let workers = vec![worker.clone()];
         let reloader = CredentialReloader::new(
             settings,
@@ -74,22 +73,23 @@ impl Endpoint {
         )?;
 
         let (inbox, commands) = create_inbox();
-        let driver = Driver::new(worker.clone(), config.links.len(), commands);
+        let driver = Driver::new(worker.clone(), links.len(), commands);
         let addresses = watch::Sender::default();
         let resolver = Resolver {
             worker: worker.clone(),
             ranking_key: config.rank_gateways.then(|| identity.name().to_owned()),
             addresses: addresses.clone(),
             list_changes: Arc::default(),
-            links: config.links.as_slice().into(),
+            links: watch::Sender::new(links),
         };
         resolver.set_list(gateways);
-        let monitor = Monitor::new(config.links, addresses, inbox).map_err(|error| {
-            EndpointError::System {
-                component: "the interface monitor",
-                error,
-            }
-        })?;
+        let monitor =
+            Monitor::new(resolver.links.subscribe(), addresses, inbox).map_err(|error| {
+                EndpointError::System {
+                    component: "the interface monitor",
+                    error,
+                }
+            })?;
         let role = Role::Client {
             statuses: monitor.statuses.subscribe(),
             resolver: resolver.clone(),
@@ -121,14 +121,24 @@ impl Endpoint {
 
 fn check_config(config: &ClientConfig) -> Result<ServerName<'static>, EndpointError> {
     check_transport(&config.transport)?;
+    check_links(&config.links)?;
+    let name = &config.server_name;
+    name.clone().try_into().map_err(|_| {
+        EndpointError::Config(format!(
+            "server_name {name:?} is not a DNS name or an IP address"
+        ))
+    })
+}
+
+pub(super) fn check_links(links: &[LinkConfig]) -> Result<(), EndpointError> {
     let fail = |message: String| Err(EndpointError::Config(message));
-    if !(1..=MAX_LINK_COUNT).contains(&config.links.len()) {
+    if !(1..=MAX_LINK_COUNT).contains(&links.len()) {
         return fail(format!(
             "links has {} entries; expected 1 to {MAX_LINK_COUNT}",
-            config.links.len()
+            links.len()
         ));
     }
-    for link in &config.links {
+    for link in links {
         if let LinkSource::Interface(name) = &link.source
             && !(1..=MAX_INTERFACE_NAME_LENGTH).contains(&name.len())
         {
@@ -138,10 +148,5 @@ fn check_config(config: &ClientConfig) -> Result<ServerName<'static>, EndpointEr
             ));
         }
     }
-    let name = &config.server_name;
-    name.clone().try_into().or_else(|_| {
-        fail(format!(
-            "server_name {name:?} is not a DNS name or an IP address"
-        ))
-    })
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! The application's handle of a client or a server.
 
 mod client;
+mod links;
 mod server;
 mod standby;
 mod succession;
@@ -19,7 +20,7 @@ use crate::network::{Resolver, parse_gateways};
 use crate::worker::Worker;
 use crate::{
     Class, Connection, ConnectionError, CredentialStatus, Credentials, EndpointError,
-    EndpointStats, ErrorCode, GatewayId, InterfaceStatus, InterfaceTraffic, LinkStats,
+    EndpointStats, ErrorCode, GatewayId, InterfaceStatus, LinkStats,
 };
 
 /// A client, whose connections share its links, or a server with a thread for each core.
@@ -159,20 +160,6 @@ impl Endpoint {
             .iter()
             .for_each(|worker| links.extend(worker.lock().0.endpoint.link_stats()));
         links
-    }
-
-    /// The local state of a client's links, in the configured order.
-    pub fn interfaces(&self) -> Vec<InterfaceStatus> {
-        match &self.0.role {
-            Role::Client { statuses, .. } => statuses.borrow().clone(),
-            Role::Server { .. } => Vec::new(),
-        }
-    }
-
-    /// What each of a client's links has carried since the start, in the configured order.
-    pub fn interface_traffic(&self) -> Vec<InterfaceTraffic> {
-        let state = self.0.workers[0].lock_state();
-        state.endpoint.interface_traffic().to_vec()
     }
 
     /// The known addresses of a client's [`gateways`](crate::ClientConfig::gateways).

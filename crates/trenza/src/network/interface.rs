@@ -13,6 +13,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::unix::AsyncFd;
 use trenza_proto::Families;
 
+use super::link_table::LinkEntry;
 use super::nat64_discovery::{Nat64Discovery, ROUTE_TEST_ADDRESS};
 use super::source_port::{PortSearch, Silence};
 use crate::io::netlink::find_short_name;
@@ -20,7 +21,7 @@ use crate::io::{
     Backend, LinkSocket, LinkSocketHandle, Nat64Prefix, SocketOptions, UdpIo, register_reader,
     set_option,
 };
-use crate::{CustomLink, LinkConfig, LinkSource};
+use crate::{CustomLink, InterfaceId, LinkSource};
 
 /// The local state of one configured link. Whether packets pass is in [`LinkStats`](crate::LinkStats).
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
@@ -28,10 +29,22 @@ use crate::{CustomLink, LinkConfig, LinkSource};
 pub struct InterfaceStatus {
     /// The link's name.
     pub name: String,
+    /// The interface in the link's [routes](crate::FourTuple).
+    pub id: InterfaceId,
     /// What it sends from; empty while it is down.
     pub local_addresses: Vec<SocketAddr>,
     /// Why it is down, or cannot send a packet of the size that QUIC requires.
     pub error: Option<String>,
+}
+
+impl InterfaceStatus {
+    pub(crate) fn new(link: &LinkEntry) -> Self {
+        Self {
+            name: link.config.name.clone(),
+            id: link.id,
+            ..Self::default()
+        }
+    }
 }
 
 /// What a socket depends on.
@@ -84,20 +97,16 @@ pub(super) struct Interface {
 }
 
 impl Interface {
-    pub fn new(link: LinkConfig) -> Self {
-        let status = InterfaceStatus {
-            name: link.name,
-            ..InterfaceStatus::default()
-        };
+    pub fn new(link: &LinkEntry) -> Self {
         Self {
-            source: link.source,
+            source: link.config.source.clone(),
             binding: None,
             socket: LinkSocketHandle::default(),
             nat64: None,
             port_search: PortSearch::default(),
             new_port: None,
             has_shortage: false,
-            status,
+            status: InterfaceStatus::new(link),
         }
     }
 

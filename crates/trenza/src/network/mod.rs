@@ -2,6 +2,7 @@
 
 mod interface;
 mod link_lookup;
+mod link_table;
 mod lookup;
 mod nat64_discovery;
 mod resolver;
@@ -20,14 +21,14 @@ use nix::sys::socket::{
 use tokio::io::unix::AsyncFd;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use trenza_proto::InterfaceId;
 
 use crate::io::register_reader;
 use crate::worker::{Command, Inbox, Worker};
-use crate::{LinkConfig, LinkHealth, LinkStats};
+use crate::{LinkHealth, LinkStats};
 
 use interface::Interface;
 pub use interface::{InterfaceStatus, ensure_interface_support};
+pub(crate) use link_table::{LinkTable, replace_links};
 pub use lookup::resolve_host;
 use nat64_discovery::find_prefix;
 pub(crate) use resolver::{Resolver, parse_gateways};
@@ -47,6 +48,7 @@ fn is_working(link: &LinkStats) -> bool {
 /// Gives the driver a new socket whenever a link's source address changes, or its port is blocked.
 pub(crate) struct Monitor {
     netlink: AsyncFd<OwnedFd>,
+    links: watch::Receiver<LinkTable>,
     interfaces: Vec<Interface>,
     gateways: watch::Sender<Vec<SocketAddr>>,
     inbox: Inbox,
@@ -55,7 +57,7 @@ pub(crate) struct Monitor {
 
 impl Monitor {
     pub fn new(
-        links: Vec<LinkConfig>,
+        mut links: watch::Receiver<LinkTable>,
         gateways: watch::Sender<Vec<SocketAddr>>,
         inbox: Inbox,
     ) -> io::Result<Self> {
@@ -72,9 +74,15 @@ impl Monitor {
             | libc::RTMGRP_IPV4_ROUTE
             | libc::RTMGRP_IPV6_ROUTE;
         socket::bind(netlink.as_raw_fd(), &NetlinkAddr::new(0, groups as u32))?;
+        let interfaces = links
+            .borrow_and_update()
+            .iter()
+            .map(Interface::new)
+            .collect();
         let mut monitor = Self {
             netlink: register_reader(netlink)?,
-            interfaces: links.into_iter().map(Interface::new).collect(),
+            links,
+            interfaces,
             gateways,
             inbox,
             statuses: watch::Sender::default(),
@@ -88,22 +96,21 @@ impl Monitor {
         let mut ticks = tokio::time::interval(PORT_SEARCH_INTERVAL);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let custom_changes = Arc::new(Notify::new());
-        let _forwarders: JoinSet<()> = (self.interfaces.iter().filter_map(Interface::custom_link))
-            .map(|link| link.clone().forward_changes(Arc::clone(&custom_changes)))
-            .collect();
+        let mut _forwarders = self.forward_custom_changes(&custom_changes);
         let mut prefix_lookups = JoinSet::new();
         let mut needs_refresh = true;
         loop {
             if needs_refresh {
                 self.refresh_interfaces();
             }
-            for (index, interface) in self.interfaces.iter_mut().enumerate() {
+            for interface in &mut self.interfaces {
+                let id = interface.status.id;
                 if let Some(discovery) = &mut interface.nat64
                     && discovery.take_due_lookup(Instant::now())
                 {
                     let (source, lookup) =
                         (discovery.source, find_prefix(interface.source.clone()));
-                    prefix_lookups.spawn(async move { Some((index, source, lookup.await?)) });
+                    prefix_lookups.spawn(async move { Some((id, source, lookup.await?)) });
                 }
             }
             // Some failures end without a notification, such as a lack of file descriptors.
@@ -117,8 +124,9 @@ impl Monitor {
                 }
                 () = custom_changes.notified() => true,
                 Some(result) = prefix_lookups.join_next() => {
-                    if let Ok(Some((index, source, prefix))) = result
-                        && let Some(discovery) = &mut self.interfaces[index].nat64
+                    if let Ok(Some((id, source, prefix))) = result
+                        && let Some(interface) = self.interfaces.iter_mut().find(|each| each.status.id == id)
+                        && let Some(discovery) = &mut interface.nat64
                         && discovery.source == source
                     {
                         discovery.prefix = Some(prefix);
@@ -126,8 +134,36 @@ impl Monitor {
                     true
                 }
                 _ = gateways.changed() => true,
+                Ok(()) = self.links.changed() => {
+                    self.replace_interfaces().await;
+                    _forwarders = self.forward_custom_changes(&custom_changes);
+                    true
+                }
                 _ = ticks.tick() => self.search_ports(&worker) || has_failure,
             };
+        }
+    }
+
+    fn forward_custom_changes(&self, changes: &Arc<Notify>) -> JoinSet<()> {
+        (self.interfaces.iter().filter_map(Interface::custom_link))
+            .map(|link| link.clone().forward_changes(Arc::clone(changes)))
+            .collect()
+    }
+
+    /// Closes the sockets of the links that were removed, or whose source has changed.
+    async fn replace_interfaces(&mut self) {
+        let mut obsolete = std::mem::take(&mut self.interfaces);
+        for link in self.links.borrow_and_update().iter() {
+            let index = obsolete.iter().position(|each| {
+                (each.status.id, &each.status.name, &each.source)
+                    == (link.id, &link.config.name, &link.config.source)
+            });
+            let kept = index.map(|index| obsolete.remove(index));
+            (self.interfaces).push(kept.unwrap_or_else(|| Interface::new(link)));
+        }
+        for id in Vec::from_iter(obsolete.into_iter().map(|each| each.status.id)) {
+            // It fails only once the driver has stopped.
+            let _ = self.inbox.send(Command::SetInterface(id, None)).await;
         }
     }
 
@@ -136,7 +172,8 @@ impl Monitor {
         let links: Vec<_> = worker.lock_state().endpoint.link_stats().collect();
         let is_in_use = |link: &LinkStats| is_working(link) && !link.standby;
         let mut has_new_port = false;
-        for (id, interface) in (0..).map(InterfaceId).zip(&mut self.interfaces) {
+        for interface in &mut self.interfaces {
+            let id = interface.status.id;
             let own = links.iter().filter(|link| link.route.interface == id);
             let has_failed = !own.clone().any(is_in_use);
             let is_backup = own.clone().any(|link| link.backup);
@@ -168,7 +205,8 @@ impl Monitor {
 
     fn refresh_interfaces(&mut self) {
         let gateways = self.gateways.borrow().clone();
-        for (id, interface) in (0..).map(InterfaceId).zip(&mut self.interfaces) {
+        for interface in &mut self.interfaces {
+            let id = interface.status.id;
             if let Ok(permit) = self.inbox.try_reserve()
                 && let Some(socket) = interface.refresh(&gateways)
             {

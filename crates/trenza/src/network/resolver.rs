@@ -12,10 +12,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use trenza_proto::rank_gateways;
 
 use super::link_lookup::resolve_on_links;
-use super::{is_working, resolve_host};
+use super::{LinkTable, is_working, resolve_host};
 use crate::gateway_entry::GatewayEntry;
 use crate::worker::Worker;
-use crate::{EndpointError, LinkConfig, LinkSource};
+use crate::{EndpointError, LinkSource};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 /// Applies after a failure, and while no gateway answers, since the DNS answer may have been wrong.
@@ -73,7 +73,7 @@ pub(crate) struct Resolver {
     /// Every address that the endpoint may send to. A link that reaches none is down.
     pub addresses: watch::Sender<Vec<SocketAddr>>,
     pub list_changes: Arc<Notify>,
-    pub links: Arc<[LinkConfig]>,
+    pub links: watch::Sender<LinkTable>,
 }
 
 impl Resolver {
@@ -211,8 +211,9 @@ impl Resolver {
         includes_backups: bool,
         mut apply_answer: impl FnMut(Vec<SocketAddr>),
     ) -> bool {
-        let links = (self.links.iter()).filter(|link| includes_backups || !link.backup);
-        let sources = links.map(|link| &link.source);
+        let table = self.links.borrow().clone();
+        let links = (table.iter()).filter(|link| includes_backups || !link.config.backup);
+        let sources = links.map(|link| &link.config.source);
         let sources = Vec::from_iter(sources.filter(|source| !matches!(source, LinkSource::Any)));
         let mut has_answer = false;
         let record_answer = |answer| {

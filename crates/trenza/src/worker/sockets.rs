@@ -49,6 +49,8 @@ impl Sockets {
     }
 
     pub fn replace_socket(&mut self, id: InterfaceId, socket: Option<AsyncFd<Backend>>) {
+        let count = self.interfaces.len().max(usize::from(id.0) + 1);
+        self.interfaces.resize_with(count, Interface::default);
         self.interfaces[usize::from(id.0)].socket = socket.map(Socket::Registered);
     }
 

@@ -105,6 +105,7 @@ pub(crate) struct IdSlot {
     pub(in crate::path) is_status_obsolete: bool,
     pub(in crate::path) is_peer_backup: bool,
     pub(in crate::path) peer_classes: ClassSet,
+    pub(in crate::path) peer_cost: u8,
 }
 
 impl IdSlot {
@@ -126,6 +127,7 @@ impl IdSlot {
             is_status_obsolete: false,
             is_peer_backup: false,
             peer_classes: ClassSet::ALL,
+            peer_cost: 0,
         }
     }
 

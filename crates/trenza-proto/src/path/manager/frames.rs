@@ -75,8 +75,8 @@ impl PathManager<'_> {
                     self.apply_peer_policy(context, index, route);
                 }
             }
-            Frame::PathClasses { classes, .. } if !slot.is_status_obsolete => {
-                slot.peer_classes = classes;
+            Frame::PathClasses { policy, .. } if !slot.is_status_obsolete => {
+                (slot.peer_classes, slot.peer_cost) = (policy.classes(), policy.cost());
                 self.apply_peer_policy(context, index, route);
             }
             Frame::PathCidsBlocked { next_sequence, .. } if next_sequence > slot.next_issued() => {

@@ -123,6 +123,7 @@ impl PathManager<'_> {
         if context.side == Side::Client {
             self.announce_rebound_paths(context);
             self.open_missing_paths(context, has_working_path);
+            self.announce_policy_changes(context);
         }
         if std::mem::replace(&mut self.paths.is_stalled, !has_working_path) == has_working_path {
             let event = match has_working_path {
@@ -279,6 +280,7 @@ impl PathManager<'_> {
             Side::Server => InterfaceConfig {
                 backup: slot.is_peer_backup,
                 classes: slot.peer_classes,
+                cost: slot.peer_cost,
             },
         };
         if context.side == Side::Server && slot.next_status_sequence > 0 {

@@ -12,6 +12,7 @@ mod frames;
 mod lifecycle;
 mod migration;
 mod opening;
+mod policy;
 mod relocation;
 mod remote_ids;
 mod responses;

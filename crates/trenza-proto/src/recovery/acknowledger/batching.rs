@@ -8,7 +8,7 @@ use crate::crypto::SHORT_PACKET_OVERHEAD;
 use crate::path::Path;
 use crate::recovery::MAX_ACK_DELAY;
 use crate::wire::Writer;
-use crate::{Class, Instant, InterfaceConfig, PathId, Side};
+use crate::{Class, Instant, PathId, Side};
 
 /// A busy server lets this many times the requested number of packets share an acknowledgment.
 const BATCH_THRESHOLD_FACTOR: u32 = 3;
@@ -95,7 +95,7 @@ impl Acknowledger<'_> {
             && let Some(path) = self.paths.get(index)
             && let Some(link) = path.link_id()
         {
-            if path.policy() == InterfaceConfig::default() {
+            if path.policy().is_unrestricted() {
                 let (_, number_length) = path.sent.peek_number();
                 let padding = BATCH_PAYLOAD_LENGTH.saturating_sub(number_length + length);
                 writer.pad(padding.min(writer.remaining()));

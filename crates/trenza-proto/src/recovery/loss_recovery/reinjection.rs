@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::LossRecovery;
 use crate::context::EndpointContext;
 use crate::path::Path;
-use crate::{Class, Instant, InterfaceConfig, PathId};
+use crate::{Class, Instant, PathId};
 
 /// With a shorter probe timeout, packets become overdue in time anyway.
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(400);
@@ -61,7 +61,7 @@ impl LossRecovery<'_> {
             && self
                 .paths
                 .iter()
-                .filter(|path| path.policy() == InterfaceConfig::default())
+                .filter(|path| path.policy().is_unrestricted())
                 .filter_map(|path| path.get_working_link(&context.links))
                 .any(|link| link.working_since() > time && 2 * link.rtt.min() < slow.rtt.min())
     }

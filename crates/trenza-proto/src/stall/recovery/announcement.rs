@@ -1,9 +1,9 @@
 //! Probing the announcement of a path, without which the server cannot send on it.
 
 use super::StallRecovery;
+use crate::Instant;
 use crate::link::{Links, ProbeRole};
 use crate::path::Path;
-use crate::{Instant, InterfaceConfig};
 
 fn is_announcement_outstanding(links: &Links, path: &Path) -> bool {
     path.announcement.is_unacknowledged()
@@ -18,7 +18,7 @@ impl StallRecovery<'_> {
     fn is_announcement_urgent(&self) -> bool {
         let is_usable = |path: &Path| {
             !path.announcement.is_unacknowledged()
-                && path.policy() == InterfaceConfig::default()
+                && path.policy().is_unrestricted()
                 && path.get_working_link(self.links).is_some()
         };
         self.has_single_link || !self.paths.iter().any(is_usable)

@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::{ClassSet, Direction, ErrorCode, PathId, StreamId};
+use crate::{Direction, ErrorCode, PathId, StreamId};
 
 fn decode_all(payload: &[u8]) -> Vec<Frame<'_>> {
     Frames::new(payload).collect::<Result<_, _>>().unwrap()
@@ -122,7 +122,7 @@ fn list_frames<'a>(
         },
         Frame::PathClasses {
             path,
-            classes: ClassSet::from_bits(data[0]),
+            policy: crate::wire::PathPolicy(a as u16),
         },
         Frame::Instance(!c),
         Frame::Drain,

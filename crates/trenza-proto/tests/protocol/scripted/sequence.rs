@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use trenza_proto::wire::{Frame, MAX_VARINT, StreamFrame};
-use trenza_proto::{Class, ClassSet, Direction, InterfaceId, PathId, Side, StreamId};
+use trenza_proto::{Class, Direction, InterfaceId, PathId, Side, StreamId};
 
 use super::peer::encode_payload;
 use super::{RTT, SIDES, Session, build_data, build_setup, encode_frames};
@@ -147,7 +147,7 @@ fn generate_frame(session: &Session, input: &mut Unstructured<'_>) -> Result<Vec
         25 => Frame::Datagram(input.bytes(value as usize % 8)?),
         26 if is_server => Frame::PathClasses {
             path,
-            classes: ClassSet::from_bits(value as u8),
+            policy: trenza_proto::wire::PathPolicy(value as u16),
         },
         26 => Frame::ObservedAddress {
             sequence: value,
