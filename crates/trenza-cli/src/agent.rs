@@ -3,63 +3,67 @@
 mod dialer;
 mod failover;
 mod forward;
+mod links;
+mod rate;
+mod reload;
 mod report;
 mod subscription;
 mod tunnel;
 mod upload;
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::{BoxFuture, join, join_all};
 use tokio::net::UnixStream;
 use tracing::info;
-use trenza::{Class, ClientConfig, Endpoint, InterfaceStatus, LinkSource, LinkStats};
+use trenza::{Class, ClientConfig, Endpoint};
 use trenza_upload::Spool;
 use trenza_wire::protocol::AGENT_STOP_REASON;
 use trenza_wire::status::{
-    AgentLinkStatus, AgentStatus, ConnectedGateway, CredentialStatus, EventList, LinkState,
-    LinkStatus, Status, TunnelStatus,
+    AgentStatus, ConnectedGateway, CredentialStatus, EventList, ReloadStatus, Status, TunnelStatus,
 };
 use trenza_wire::upload::Manifest;
 
 use self::dialer::{Dialer, Dialers};
 use self::forward::Forward;
+use self::links::{Links, build_transport_links};
+use self::reload::{ForwardSet, RELOADED_KEYS};
 use self::report::Reporter;
 use self::tunnel::Tunnel;
 use self::upload::UploadRelay;
 use crate::certificates::Renewer;
 use crate::check::monitor_credentials;
-use crate::config::{AgentConfig, ClassName, Config, FixedKeys, LinkConfig, Role};
+use crate::config::{AgentConfig, ClassName, Config, FixedKeys, ForwardConfig, Role};
 use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
-use crate::routing::{StartFailure, set_gateways, start_agent_host};
+use crate::routing::{StartFailure, start_agent_host};
 use crate::status::http;
 
 /// How long a stopping agent waits for its resets and last report to be confirmed: three satellite round trips.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Agent {
-    config: AgentConfig,
+    /// What is in effect, which a reload replaces.
+    config: Mutex<Arc<AgentConfig>>,
     pub endpoint: Endpoint,
-    forwards: Vec<Arc<Forward>>,
+    links: Arc<Links>,
+    dialers: Arc<Dialers>,
+    forwards: Mutex<ForwardSet>,
     pub tunnel: Option<Tunnel>,
     tunnel_failure: Option<StartFailure>,
     uploads: Arc<UploadRelay>,
     spool: Option<Spool>,
     reporter: Reporter,
     renewer: Arc<Renewer>,
-    /// For each link, whether it has failed and not answered since.
-    link_failure_flags: Vec<AtomicBool>,
+    reload_status: Mutex<ReloadStatus>,
 }
 
 /// Runs the agent until SIGTERM or SIGINT.
 pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     let config = AgentConfig::load(&arguments.file.config)?;
-    let fixed_keys = FixedKeys::read(&arguments.file.config, &["gateways"])?;
+    let fixed_keys = FixedKeys::read(&arguments.file.config, RELOADED_KEYS)?;
     arguments.prepare_process()?;
     // The allocator's huge pages save CPU time on a gateway, but only cost an agent memory.
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
@@ -73,31 +77,24 @@ pub async fn run(arguments: &DaemonArguments) -> Result<()> {
     notify_readiness();
 
     let reload = {
-        let (endpoint, path) = (endpoint.clone(), arguments.file.config.clone());
-        let host = agent.tunnel.as_ref().map(|tunnel| Arc::clone(&tunnel.host));
-        move || {
-            let credentials_result = endpoint.reload_credentials();
-            let gateways = AgentConfig::load(&path)?.gateways;
-            host.iter().for_each(|host| set_gateways(host, &gateways));
-            endpoint.set_gateways(&gateways)?;
-            fixed_keys.warn_about_changes()?;
-            Ok(credentials_result?)
-        }
+        let agent = Arc::clone(&agent);
+        move || agent.reload(&fixed_keys)
     };
     signals.wait_for_termination(reload).await;
     info!("agent stopping");
+    let forwards = agent.list_forwards();
     tokio::select! {
-        _ = join_all(agent.forwards.iter().map(|forward| forward.drain())) => {}
+        _ = join_all(forwards.iter().map(|forward| forward.drain())) => {}
         () = signals.wait_for_termination(|| Ok(())) => {}
     }
-    let stop_forwards = join_all(agent.forwards.iter().map(|forward| forward.stop()));
+    let stop_forwards = join_all(forwards.iter().map(|forward| forward.stop()));
     let stop_forwards = join(
         stop_forwards,
         join_all(agent.tunnel.iter().map(Tunnel::stop)),
     );
     let _ = tokio::time::timeout(STOP_TIMEOUT, join(stop_forwards, agent.send_last_report())).await;
     endpoint.shutdown(0, AGENT_STOP_REASON).await;
-    agent.save_usage().await;
+    agent.links.save_usage().await;
     Ok(())
 }
 
@@ -118,6 +115,7 @@ impl Agent {
             !config.forwards.is_empty() || config.spool_directory.is_some(),
             (config.tunnel.as_ref()).map(|tunnel| start_agent_host(&config, tunnel)),
         )?;
+        let transport_links = client_config.links.clone();
         let endpoint = Endpoint::client(client_config)?;
         monitor_credentials(
             &endpoint,
@@ -125,11 +123,8 @@ impl Agent {
             &config.state_directory,
             Role::Vehicle,
         );
+        let links = Links::spawn(&config, transport_links, &endpoint)?;
         let dialers = Dialers::new(&endpoint, &config);
-        let mut forwards = Vec::new();
-        for forward in &config.forwards {
-            forwards.push(Forward::spawn(forward, &dialers, &config.state_directory)?);
-        }
         let tunnel = (config.tunnel.as_ref().zip(device))
             .map(|(tunnel, device)| Tunnel::spawn(&config, tunnel, device, &endpoint, &dialers))
             .transpose()?;
@@ -149,15 +144,21 @@ impl Agent {
         let agent = Arc::new(Agent {
             renewer: Renewer::spawn(&endpoint, &config),
             reporter: Reporter::open(&config),
-            link_failure_flags: Vec::from_iter(config.links.iter().map(|_| false.into())),
-            config,
+            config: Mutex::new(Arc::new(config)),
+            dialers,
             endpoint,
-            forwards,
+            links,
+            forwards: Mutex::default(),
+            reload_status: Mutex::default(),
             tunnel,
             tunnel_failure,
             uploads,
             spool,
         });
+        for config in &agent.get_config().forwards {
+            let entry = (config.clone(), agent.spawn_forward(config)?);
+            agent.forwards.lock().unwrap().listening.push(entry);
+        }
         agent.spawn_reporter();
         http::spawn_server(http_listener, agent.clone());
         let handler = agent.clone();
@@ -180,14 +181,29 @@ impl Agent {
             .or_else(|| self.tunnel_failure.as_ref().map(StartFailure::describe))
     }
 
-    fn describe_links(&self, link_stats: &[LinkStats]) -> Vec<AgentLinkStatus> {
-        let interfaces = self.endpoint.interfaces().into_iter();
-        let links = interfaces.zip(&self.config.links).enumerate();
-        Vec::from_iter(links.map(|(index, (interface, config))| {
-            let stats = link_stats.iter();
-            let stats = stats.filter(|stats| usize::from(stats.route.interface.0) == index);
-            describe_link(config, interface, stats, &self.link_failure_flags[index])
-        }))
+    fn get_config(&self) -> Arc<AgentConfig> {
+        Arc::clone(&self.config.lock().unwrap())
+    }
+
+    fn spawn_forward(&self, config: &ForwardConfig) -> Result<Arc<Forward>> {
+        Forward::spawn(config, &self.dialers, &self.get_config().state_directory)
+    }
+
+    /// The configured forwards in their order, and then those that only keep earlier connections.
+    fn list_forwards(&self) -> Vec<Arc<Forward>> {
+        let set = self.forwards.lock().unwrap();
+        let listening = set.listening.iter().map(|(_, forward)| forward);
+        listening.chain(&set.retired).cloned().collect()
+    }
+
+    /// What the fleet view should show about the configuration's effects.
+    fn list_config_warnings(&self) -> Vec<String> {
+        let links = self.links.list_limited_links().into_iter();
+        let limits =
+            links.map(|name| format!("{name}: monthly_limit reached; it carries only realtime"));
+        limits
+            .chain(self.reload_status.lock().unwrap().list_problems())
+            .collect()
     }
 }
 
@@ -198,22 +214,11 @@ fn build_client_config(config: &AgentConfig) -> Result<ClientConfig> {
         transport.congestion = trenza::CongestionAlgorithm::Competitive;
     }
     Ok(ClientConfig {
-        links: config.links.iter().map(build_link_config).collect(),
+        links: build_transport_links(&config.links),
         state_directory: Some(config.state_directory.clone()),
         transport,
         ..ClientConfig::new(&config.gateways, &config.server_name, credentials)
     })
-}
-
-fn build_link_config(link: &LinkConfig) -> trenza::LinkConfig {
-    let source = (link.address.map(LinkSource::Address))
-        .or(link.interface.clone().map(LinkSource::Interface))
-        .unwrap_or(LinkSource::Any);
-    trenza::LinkConfig {
-        backup: link.backup,
-        classes: link.classes.iter().copied().map(Class::from).collect(),
-        ..trenza::LinkConfig::new(link.name.as_str(), source)
-    }
 }
 
 impl StatusSource for Agent {
@@ -222,19 +227,21 @@ impl StatusSource for Agent {
     }
 
     fn get_status(&self) -> Status {
-        let link_stats = self.endpoint.link_stats();
+        let link_stats = self.links.list_stats();
+        let forwards = self.forwards.lock().unwrap().listening.clone();
         Status::Agent(AgentStatus {
-            metrics_listen: self.config.metrics_listen,
-            links: self.describe_links(&link_stats),
+            metrics_listen: self.get_config().metrics_listen,
+            links: self.links.describe(&link_stats),
             gateways: ConnectedGateway::list_from_links(&link_stats),
-            usage: self.reporter.get_usage(),
-            forwards: self.forwards.iter().map(|f| f.get_status()).collect(),
+            usage: self.links.get_usage(),
+            forwards: forwards.iter().map(|(_, each)| each.get_status()).collect(),
             tunnel: self.get_tunnel_status(),
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
             uploads: self.uploads.get_status(),
             spool: self.spool.as_ref().map(Spool::get_status),
             event_store_error: self.reporter.recorder.get_store_error(),
             realtime: self.get_realtime_status(),
+            reload: Box::new(self.reload_status.lock().unwrap().clone()),
             credentials: CredentialStatus {
                 renewal: Some(self.renewer.get_status()),
                 ..self.endpoint.credential_status().into()
@@ -242,42 +249,9 @@ impl StatusSource for Agent {
             transport: self.endpoint.stats().into(),
         })
     }
-}
 
-/// An interface has `stats` for each gateway that it has reached; the best in use describes it.
-fn describe_link<'a>(
-    config: &LinkConfig,
-    interface: InterfaceStatus,
-    stats: impl Iterator<Item = &'a LinkStats> + Clone,
-    failure_flag: &AtomicBool,
-) -> AgentLinkStatus {
-    let has_failed = failure_flag.load(Relaxed)
-        || (stats.clone()).any(|stats| stats.health == trenza::LinkHealth::Failed);
-    let mut link = stats
-        .max_by_key(|stats| {
-            (
-                stats.path_count > 0,
-                !stats.standby,
-                LinkState::from(stats.health),
-            )
-        })
-        .map_or_else(LinkStatus::default, LinkStatus::from);
-    link.backup = config.backup;
-    if interface.local_addresses.is_empty() {
-        link.state = LinkState::Down;
-    }
-    // The transport's state starts anew for each gateway, but a move repairs no link.
-    if link.state == LinkState::Unproven && has_failed {
-        link.state = LinkState::Failed;
-    }
-    if link.state != LinkState::Idle {
-        failure_flag.store(link.state == LinkState::Failed, Relaxed);
-    }
-    AgentLinkStatus {
-        name: config.name.clone(),
-        local_addresses: interface.local_addresses,
-        error: interface.error,
-        link,
+    fn create_role_router(&self) -> axum::Router {
+        rate::create_router(&self.endpoint)
     }
 }
 

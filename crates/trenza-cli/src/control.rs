@@ -30,6 +30,11 @@ pub trait StatusSource: Send + Sync + 'static {
     fn list_events(&self, _vehicle: Option<String>) -> BoxFuture<'_, Result<EventList>> {
         Box::pin(async { bail!("only agents and gateways record events") })
     }
+
+    /// The routes on `metrics_listen` that only this role has.
+    fn create_role_router(&self) -> axum::Router {
+        axum::Router::new()
+    }
 }
 
 /// What a daemon does for the control socket.

@@ -71,11 +71,12 @@ pub fn start_connector_host(
     start_host(build_connector_options(tunnel), queue_count, path)
 }
 
-/// Keeps the packets for an agent's reloaded `gateways` out of the tunnel.
-pub fn set_gateways(host: &Host, gateways: &[HostPort]) {
+/// Keeps the packets of an agent's reloaded `gateways` and `links` out of the tunnel.
+pub fn follow_agent_config(host: &Host, config: &AgentConfig) {
     host.update_options(|options| {
         if let Some(policy) = &mut options.policy {
-            policy.gateways = parse_gateways(gateways);
+            policy.gateways = parse_gateways(&config.gateways);
+            policy.uplinks = list_uplinks(config);
         }
     });
 }
@@ -117,10 +118,13 @@ fn start_host(
     Ok((Arc::new(host), queues))
 }
 
-fn build_agent_options(config: &AgentConfig, tunnel: &AgentTunnel) -> HostOptions {
-    let uplinks = config.links.iter().filter_map(|link| {
+fn list_uplinks(config: &AgentConfig) -> Vec<Uplink> {
+    Vec::from_iter(config.links.iter().filter_map(|link| {
         (link.address.map(Uplink::Address)).or(link.interface.clone().map(Uplink::Interface))
-    });
+    }))
+}
+
+fn build_agent_options(config: &AgentConfig, tunnel: &AgentTunnel) -> HostOptions {
     HostOptions {
         interface: tunnel.interface.0.clone(),
         remote_networks: tunnel.options.routes.clone(),
@@ -130,7 +134,7 @@ fn build_agent_options(config: &AgentConfig, tunnel: &AgentTunnel) -> HostOption
         policy: Some(RoutingPolicy {
             table: tunnel.routing_table,
             priority: tunnel.rule_priority,
-            uplinks: uplinks.collect(),
+            uplinks: list_uplinks(config),
             gateways: parse_gateways(&config.gateways),
             user_id: rustix::process::geteuid().as_raw(),
         }),

@@ -1,10 +1,12 @@
 //! What a running process reports. `trenza status --json` prints these types, and the
 //! text report, the metrics and the fleet page are all derived from them.
 
+mod billing;
 mod connector;
 mod credentials;
 mod event;
 mod fleet;
+mod reload;
 mod report;
 mod tunnel;
 
@@ -14,10 +16,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trenza::{EndpointStats, LinkHealth, LinkStats};
 
+pub use self::billing::*;
 pub use self::connector::*;
 pub use self::credentials::*;
 pub use self::event::*;
 pub use self::fleet::*;
+pub use self::reload::*;
 pub use self::report::*;
 pub use self::tunnel::*;
 use crate::values::ServiceState;
@@ -85,6 +89,8 @@ pub struct AgentStatus {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub event_store_error: Option<String>,
     pub realtime: RealtimeStatus,
+    #[serde(default)]
+    pub reload: Box<ReloadStatus>,
     #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
     pub transport: TransportStatus,
@@ -185,6 +191,9 @@ pub struct AgentLinkStatus {
     pub local_addresses: Vec<SocketAddr>,
     /// Why the link is down.
     pub error: Option<String>,
+    pub cost: Option<f64>,
+    #[serde(default)]
+    pub billing: BillingStatus,
     #[serde(flatten)]
     pub link: LinkStatus,
 }

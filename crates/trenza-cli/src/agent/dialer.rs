@@ -78,7 +78,6 @@ impl Dialers {
     }
 
     /// Follows a change of the links' `classes`. Open streams keep their connections.
-    #[allow(dead_code)]
     pub fn set_links(&self, config: &AgentConfig) {
         let groups = group_classes(config);
         (self.groups).send_if_modified(|previous| std::mem::replace(previous, groups) != groups);

@@ -4,7 +4,6 @@ mod drop_meter;
 mod events;
 mod feed_history;
 mod monitor;
-mod usage;
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -15,9 +14,8 @@ use anyhow::Result;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trenza::{Class, Connection, RecvStream};
-use trenza_linux::state_file::StateFile;
 use trenza_wire::protocol::{Request, Stream, write_message};
-use trenza_wire::status::{MonthlyUsage, RealtimeStatus, VehicleReport};
+use trenza_wire::status::{RealtimeStatus, VehicleReport};
 
 use self::events::Recorder;
 use self::monitor::Monitor;
@@ -45,7 +43,6 @@ const MAX_IDLE_BITS_PER_S: u64 = 32_000;
 pub struct Reporter {
     pub recorder: Recorder,
     monitor: Mutex<Monitor>,
-    usage_file: StateFile,
     instance: u32,
     report_count: AtomicU64,
     sample: watch::Sender<VehicleReport>,
@@ -53,19 +50,13 @@ pub struct Reporter {
 
 impl Reporter {
     pub fn open(config: &AgentConfig) -> Self {
-        let (usage_file, months) = StateFile::open(config.state_directory.join("usage.json"));
         Self {
-            monitor: Mutex::new(Monitor::new(months)),
-            usage_file,
+            monitor: Mutex::new(Monitor::new()),
             recorder: Recorder::open(&config.state_directory),
             instance: rand::random(),
             report_count: AtomicU64::default(),
             sample: watch::Sender::default(),
         }
-    }
-
-    pub fn get_usage(&self) -> MonthlyUsage {
-        self.monitor.lock().unwrap().usage.get_recent_months()
     }
 }
 
@@ -89,7 +80,6 @@ impl Agent {
             tokio::join!(
                 agent.close_inherited_stalls(),
                 agent.run_sampling_loop(),
-                agent.save_usage_periodically(),
                 agent.run_report_loop()
             )
         });
@@ -113,12 +103,6 @@ impl Agent {
         tokio::join!(send_report, record_stop);
     }
 
-    pub(super) async fn save_usage(&self) {
-        self.update_sample();
-        let months = self.reporter.monitor.lock().unwrap().usage.months.clone();
-        self.reporter.usage_file.save(months).await;
-    }
-
     fn update_sample(&self) {
         let new = self.reporter.monitor.lock().unwrap().take_sample(self);
         (self.reporter.sample).send_modify(|old| {
@@ -136,26 +120,10 @@ impl Agent {
         }
     }
 
-    async fn save_usage_periodically(&self) {
-        let mut samples = self.reporter.sample.subscribe();
-        while samples.changed().await.is_ok() {
-            let now = Instant::now().into_std();
-            let months = self
-                .reporter
-                .monitor
-                .lock()
-                .unwrap()
-                .usage
-                .take_unsaved(now);
-            if let Some(months) = months {
-                self.reporter.usage_file.save(months).await;
-            }
-        }
-    }
-
     /// The working connection of the highest class, so that reports need none of their own.
     fn find_report_connection(&self) -> Option<Connection> {
-        let forwards = self.forwards.iter().map(|forward| &*forward.dialer);
+        let forwards = self.list_forwards();
+        let forwards = forwards.iter().map(|forward| &*forward.dialer);
         let tunnel = Vec::from_iter(self.tunnel.iter().flat_map(|tunnel| tunnel.list_dialers()));
         let dialers = (forwards.chain(tunnel.iter().map(|dialer| &**dialer)))
             .chain(self.uploads.get_dialer());
@@ -243,7 +211,7 @@ impl Agent {
         let mut report = self.reporter.sample.borrow().clone();
         report.instance = self.reporter.instance;
         report.sequence = self.reporter.report_count.fetch_add(1, Relaxed);
-        report.usage = self.reporter.get_usage();
+        report.usage = self.links.get_usage();
         report.gateways = self.endpoint.gateway_addresses();
         report.interval_s = select_intervals_s(&report).1;
         report.sanitize_values();
@@ -280,9 +248,8 @@ impl Agent {
     fn select_report_class(&self, connection: &Connection, is_urgent: bool) -> Class {
         let highest_class = connection.default_class();
         let sample = self.reporter.sample.borrow();
-        let links = sample.links.iter().zip(&self.config.links);
-        let classes = (links.filter(|(link, _)| link.is_working()))
-            .flat_map(|(_, config)| config.classes.iter().copied().map(Class::from));
+        let links = sample.links.iter().filter(|link| link.is_working());
+        let classes = links.flat_map(|link| self.links.get_classes(&link.name).iter());
         let preferred = if is_urgent {
             highest_class
         } else {

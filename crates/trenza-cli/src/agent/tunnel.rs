@@ -51,7 +51,6 @@ impl Tunnel {
 
     /// Replaces the rules, the inbound list and the routes, and ends only the flows that are no longer allowed.
     /// It needs the agent's runtime. The interface, the routing table and the rule priority stay.
-    #[allow(dead_code)]
     pub fn set_options(&self, config: &AgentConfig, tunnel: &AgentTunnel) {
         self.dial_classes(config, tunnel);
         // The resets of a removed route's connections pass `rp_filter` only while the host has that route.

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use rustls::pki_types::ServerName;
 use serde::Deserialize;
 use trenza::resumable::Hedging;
@@ -25,7 +26,7 @@ const DEFAULT_DEADLINE_MS: u32 = 3000;
 const DEFAULT_MAX_EXTENSION_MS: u32 = 7000;
 
 /// The vehicle agent's configuration.
-#[derive(Debug, Deserialize, PartialEq)]
+#[derive(Clone, Debug, Deserialize, PartialEq)]
 #[serde(deny_unknown_fields)]
 pub struct AgentConfig {
     /// The file that this was loaded from.
@@ -89,6 +90,11 @@ impl Config for AgentConfig {
         ensure_unique("links.name", self.links.iter().map(|link| &link.name))?;
         for (index, link) in self.links.iter().enumerate() {
             link.validate(index)?;
+            ensure!(
+                link.cost.is_some() || self.links.iter().all(|other| other.cost.is_none()),
+                "key links[{index}].cost: link \"{}\" has none; set it on all links or on none",
+                link.name
+            );
         }
         self.validate_forwards()?;
         if let Some(tunnel) = &self.tunnel {
@@ -116,6 +122,20 @@ impl Config for AgentConfig {
 }
 
 impl AgentConfig {
+    /// This configuration with the values of `file` that need no restart.
+    pub fn merge_reloaded_keys(&self, file: Self) -> Self {
+        let mut merged = Self {
+            gateways: file.gateways,
+            links: file.links,
+            forwards: file.forwards,
+            ..self.clone()
+        };
+        if let Some((tunnel, new)) = merged.tunnel.as_mut().zip(file.tunnel) {
+            tunnel.options = new.options;
+        }
+        merged
+    }
+
     /// Whether any link may carry `class`.
     pub fn carries_class(&self, class: ClassName) -> bool {
         self.links.iter().any(|link| link.classes.contains(&class))
@@ -170,7 +190,7 @@ fn ensure_no_overlap(
 }
 
 /// A `[[links]]` table.
-#[derive(Debug, Deserialize, PartialEq)]
+#[derive(Clone, Debug, Deserialize, PartialEq)]
 #[serde(deny_unknown_fields)]
 pub struct LinkConfig {
     pub name: Name,
@@ -183,9 +203,22 @@ pub struct LinkConfig {
     pub optional: bool,
     #[serde(default = "ClassName::list_all")]
     pub classes: Vec<ClassName>,
+    /// In any unit, since only the order of the links' costs matters.
+    pub cost: Option<f64>,
+    monthly_limit: Option<ByteSize>,
+    #[serde(default = "get_default_billing_day")]
+    pub billing_day: u8,
+}
+
+fn get_default_billing_day() -> u8 {
+    1
 }
 
 impl LinkConfig {
+    pub fn get_limit_bytes(&self) -> Option<u64> {
+        self.monthly_limit.map(|limit| limit.as_u64())
+    }
+
     fn validate(&self, index: usize) -> Result<()> {
         match (&self.address, &self.interface) {
             (Some(_), None) => {}
@@ -202,6 +235,17 @@ impl LinkConfig {
         ensure!(
             !self.classes.is_empty(),
             "key links[{index}].classes: [] must name at least one class"
+        );
+        if let Some(cost) = self.cost {
+            ensure!(
+                cost.is_finite() && cost >= 0.0,
+                "key links[{index}].cost: {cost} must be a finite number of at least 0"
+            );
+        }
+        ensure!(
+            (1..=31).contains(&self.billing_day),
+            "key links[{index}].billing_day: {} must be 1 to 31",
+            self.billing_day
         );
         Ok(())
     }

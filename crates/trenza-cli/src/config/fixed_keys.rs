@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use toml::Table;
+use toml::{Table, Value};
 
 use super::read_toml;
 
@@ -25,16 +25,29 @@ impl FixedKeys {
         })
     }
 
-    pub fn warn_about_changes(&self) -> Result<()> {
-        let current: Table = read_toml(&self.path)?;
-        let keys = self.initial.keys().chain(current.keys()).filter(|key| {
-            !self.reloaded_keys.contains(&key.as_str())
-                && self.initial.get(*key) != current.get(*key)
-        });
-        let keys = BTreeSet::from_iter(keys);
+    /// Returns the changed keys that it has logged.
+    pub fn warn_about_changes(&self) -> Result<Vec<String>> {
+        let keys = self.list_changes("", &self.initial, &read_toml(&self.path)?);
         if !keys.is_empty() {
-            tracing::warn!(?keys, "changed keys take effect only at a restart");
+            tracing::warn!(keys = ?BTreeSet::from_iter(&keys), "changed keys take effect only at a restart");
         }
-        Ok(())
+        Ok(keys)
+    }
+
+    /// Names the keys inside a table only if some of them are reloaded, such as `tunnel.rules`.
+    fn list_changes(&self, prefix: &str, initial: &Table, current: &Table) -> Vec<String> {
+        let mut changes = Vec::new();
+        for key in BTreeSet::from_iter(initial.keys().chain(current.keys())) {
+            let (name, inner_prefix) = (format!("{prefix}{key}"), format!("{prefix}{key}."));
+            let is_split = (self.reloaded_keys.iter()).any(|each| each.starts_with(&inner_prefix));
+            match (initial.get(key), current.get(key)) {
+                (old, new) if old == new || self.reloaded_keys.contains(&name.as_str()) => {}
+                (Some(Value::Table(old)), Some(Value::Table(new))) if is_split => {
+                    changes.extend(self.list_changes(&inner_prefix, old, new));
+                }
+                _ => changes.push(name),
+            }
+        }
+        changes
     }
 }

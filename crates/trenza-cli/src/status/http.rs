@@ -76,7 +76,8 @@ pub fn spawn_server(listener: Option<TcpListener>, source: Source) {
         .route("/metrics", get(serve_metrics))
         .route("/healthz", get(|| async { "ok\n" }))
         .route("/readyz", get(serve_readiness))
-        .with_state(source);
+        .with_state(Arc::clone(&source))
+        .merge(source.create_role_router());
     tokio::spawn(connections::serve_connections(listener, router));
 }
 

@@ -11,9 +11,9 @@ use prometheus_client::registry::Registry;
 use strum::VariantArray;
 use trenza_wire::control::ServiceState;
 use trenza_wire::status::{
-    AgentStatus, ConnectionState, ConnectorStatus, CredentialStatus, GatewayStatus, LinkState,
-    LinkStatus, RealtimeStatus, ResumableStatus, ServiceStatus, SpoolStatus, Status, Traffic,
-    TransportStatus, TunnelStatus, UdpStatus, UploadStatus, VehicleState, count_vehicles,
+    AgentStatus, BillingStatus, ConnectionState, ConnectorStatus, CredentialStatus, GatewayStatus,
+    LinkState, LinkStatus, RealtimeStatus, ResumableStatus, ServiceStatus, SpoolStatus, Status,
+    Traffic, TransportStatus, TunnelStatus, UdpStatus, UploadStatus, VehicleState, count_vehicles,
 };
 
 type Labels = Vec<(&'static str, String)>;
@@ -78,6 +78,13 @@ const UDP: &[Definition<UdpStatus>] = &[
     ("service_udp_port_utilization", Gauge, "Use of the source ports; flows are refused at 1", |u| u.source_port_utilization),
     ("service_udp_refused_flows", Counter, "Attempts that got no source port", |u| u.refused_flow_count as f64),
     ("service_udp_warnings", Gauge, "Warnings in the service's status", |u| u.warnings.len() as f64),
+];
+
+#[rustfmt::skip]
+const BILLING: &[Definition<BillingStatus>] = &[
+    ("link_monthly_used_bytes", Gauge, "IP bytes of both directions in the billing month", |b| b.used_bytes as f64),
+    ("link_monthly_limit_bytes", Gauge, "The link's monthly_limit, or 0 without one", |b| b.limit_bytes.unwrap_or(0) as f64),
+    ("link_monthly_limit_reached", Gauge, "1 if the link carries only realtime traffic", |b| b.limit_reached.into()),
 ];
 
 #[rustfmt::skip]
@@ -205,6 +212,12 @@ impl MetricWriter<'_> {
         self.write_unlabelled(REALTIME, &agent.realtime)?;
         self.write_unlabelled(EVENT_STORE, &agent.event_store_error)?;
         let links = agent.links.iter();
+        self.write(
+            BILLING,
+            links
+                .clone()
+                .map(|l| (build_label("link", &l.name), &l.billing)),
+        )?;
         self.write(LINK, links.map(|l| (build_label("link", &l.name), &l.link)))?;
         let forwards = agent.forwards.iter().map(|forward| {
             let service = build_label("service", &forward.service);

@@ -1,5 +1,6 @@
 //! The report that `trenza status` prints for people.
 
+mod billing;
 mod fleet;
 mod tunnel;
 
@@ -102,10 +103,12 @@ fn format_agent(agent: &AgentStatus) -> Vec<String> {
         ),
         tunnel::format_tunnel(agent.tunnel.as_ref(), "connectors"),
         format_table("GATEWAY,SITE,ROLE", gateways),
+        billing::format_billing(&agent.links),
         format_table("MONTH,LINK,SENT,RECEIVED", usage),
         format_realtime(&agent.realtime),
         uploads,
         format_errors(agent),
+        agent.reload.list_problems().join("\n"),
     ]
 }
 

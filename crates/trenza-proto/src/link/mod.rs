@@ -251,6 +251,7 @@ impl Link {
 
     /// Records whether any connection waits to send data.
     pub(crate) fn set_busy(&mut self, now: Instant, is_busy: bool) {
+        self.queue.record_waiting_classes(now);
         self.busy_since = match is_busy {
             true => self.busy_since.min(now),
             false => Instant::NEVER,

@@ -36,6 +36,8 @@ struct ClassQueue {
     short_credit: ShortCredit,
     /// Bytes sent, decaying over `LOAD_PERIOD`.
     recent_bytes: f32,
+    /// Since when the class has had a waiter whenever the link could send.
+    waiting_since: Option<Instant>,
 }
 
 /// Strict priority between classes, with a minimum share for each, and round robin within one.
@@ -111,6 +113,18 @@ impl SendQueue {
                 .clamp(MIN_SHARE, MAX_SHARE);
             queue.credit += (length as f32 * share).ceil() as u32;
         }
+    }
+
+    pub(crate) fn record_waiting_classes(&mut self, now: Instant) {
+        for queue in &mut self.classes {
+            let since = queue.waiting_since.unwrap_or(now);
+            queue.waiting_since = (!queue.waiters.is_empty()).then_some(since);
+        }
+    }
+
+    /// For how long `class` has had a backlog.
+    pub(crate) fn get_waiting_time(&self, now: Instant, class: Class) -> Duration {
+        now - self.classes[class.index()].waiting_since.unwrap_or(now)
     }
 
     fn compute_decay(&self, now: Instant) -> f32 {

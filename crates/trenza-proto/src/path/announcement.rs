@@ -12,15 +12,12 @@ const MAX_INDIRECT_ACKS: u8 = 4;
 pub(crate) struct Announcement {
     /// The epoch of the link's observed address that is being announced.
     pub(super) epoch: u8,
-    is_unacknowledged: bool,
+    /// The acknowledgments on other links that would end the announcement; 0 once it has ended.
+    missing_ack_count: u8,
     /// Packets to send even if the path has no other frames.
     unsent_count: u8,
     /// Path Status Sequence Number; 0 while the status is the default and was never sent.
     status_sequence: u32,
-    /// Acknowledgments that came on other links.
-    indirect_ack_count: u8,
-    /// Counts the changes of the policy on one link.
-    revision: u8,
     /// See [`PathPolicy`].
     pub(super) withheld: ClassSet,
 }
@@ -28,7 +25,7 @@ pub(crate) struct Announcement {
 impl Announcement {
     /// Whether every packet on the path carries the announcement.
     pub(crate) fn is_unacknowledged(&self) -> bool {
-        self.is_unacknowledged
+        self.missing_ack_count > 0
     }
 
     /// Whether a packet is due even if the path has no other frames.
@@ -38,9 +35,8 @@ impl Announcement {
 
     /// Starts an announcement for which `packet_count` packets are due.
     pub(crate) fn start(&mut self, packet_count: u8) {
-        self.is_unacknowledged = true;
+        self.missing_ack_count = MAX_INDIRECT_ACKS;
         self.unsent_count = packet_count;
-        self.indirect_ack_count = 0;
     }
 
     /// Announces the `policy` of the path's new link, unless the server assumes it already.
@@ -54,14 +50,13 @@ impl Announcement {
     /// Announces a change of the link's policy, or of the `withheld` classes.
     pub(super) fn revise(&mut self, withheld: ClassSet) {
         self.withheld = withheld;
-        self.revision = self.revision.wrapping_add(1);
         self.status_sequence += 1;
         self.start(1);
     }
 
-    /// Differs from those of the recent epochs and revisions, whose acknowledgments say nothing of this one.
+    /// Differs from those of the recent epochs and policies, whose acknowledgments say nothing of this one.
     fn get_version(&self) -> u8 {
-        self.epoch ^ self.revision.reverse_bits()
+        self.epoch ^ (self.status_sequence as u8).reverse_bits()
     }
 
     /// Writes the announcement of `path`, with its `policy` if the server supports multipath. Returns
@@ -98,15 +93,18 @@ impl Announcement {
     /// An acknowledgment that `is_indirect` came on another link, so the server may have seen only a
     /// forged copy's address.
     pub(crate) fn on_acknowledged(&mut self, version: u8, is_indirect: bool) {
-        if version == self.get_version() && self.is_unacknowledged {
-            self.indirect_ack_count += u8::from(is_indirect);
-            self.is_unacknowledged = is_indirect && self.indirect_ack_count < MAX_INDIRECT_ACKS;
-            self.unsent_count = self.is_unacknowledged.into();
+        if version == self.get_version() && self.is_unacknowledged() {
+            self.missing_ack_count = if is_indirect {
+                self.missing_ack_count - 1
+            } else {
+                0
+            };
+            self.unsent_count = self.is_unacknowledged().into();
         }
     }
 
     pub(crate) fn on_lost(&mut self) {
-        self.unsent_count = self.unsent_count.max(self.is_unacknowledged.into());
+        self.unsent_count = self.unsent_count.max(self.is_unacknowledged().into());
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{Class, Instant};
 enum Admission {
     /// Whatever it is predicted to deliver first.
     Full,
-    /// Only the bytes that it is predicted to deliver [`AGE_MARGIN`] before the cheaper paths.
+    /// Only the bytes that would wait for [`AGE_MARGIN`] on the cheaper paths.
     Overflow,
     /// Nothing but stall probes and the mirror of a late feed.
     Spare,
@@ -78,19 +78,31 @@ pub(super) fn admit_choices(
         admission != Admission::Spare
     });
     if choices.iter().any(|choice| choice.is_overflow) {
-        delay_overflow_choices(choices);
+        delay_overflow_choices(now, links, class, choices);
     }
     spare_backup
 }
 
-/// Each step in cost adds one margin, so a backlog fills the paths in order of cost.
-fn delay_overflow_choices(choices: &mut [Choice]) {
+/// Each step in cost adds one margin, so a backlog fills the paths in order of cost. A send buffer may hide
+/// most of a backlog, so the time for which the class has already waited counts towards the margins.
+fn delay_overflow_choices(now: Instant, links: &Links, class: Class, choices: &mut [Choice]) {
+    let preferred = choices.iter().find(|choice| !choice.is_overflow).copied();
+    let Some((preferred, link)) = preferred.and_then(|each| Some((each, links.get(each.link)?)))
+    else {
+        return;
+    };
+    let waiting_time = link.queue.get_waiting_time(now, class);
     let overflow = choices.iter().filter(|choice| choice.is_overflow);
     let mut costs = SmallVec::<[u8; 4]>::from_iter(overflow.map(|choice| choice.cost));
     costs.sort_unstable();
     costs.dedup();
     for choice in choices.iter_mut().filter(|choice| choice.is_overflow) {
-        choice.arrival += AGE_MARGIN * costs.partition_point(|cost| *cost <= choice.cost) as u32;
+        let margin = AGE_MARGIN * costs.partition_point(|cost| *cost <= choice.cost) as u32;
+        // A cheap link with a long route suffices while it has no queue.
+        let arrival = choice.arrival.max(link.rtt.min() / 2);
+        // Waiting never ranks a dearer path first, which would leave the preferred one idle.
+        let earliest = (arrival + margin).min(preferred.arrival + Duration::from_nanos(1));
+        choice.arrival = (arrival + margin.saturating_sub(waiting_time)).max(earliest);
     }
     choices.sort_unstable_by_key(|choice| (choice.arrival, choice.path_index));
 }

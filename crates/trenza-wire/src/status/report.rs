@@ -24,7 +24,7 @@ pub const MAX_TIME_MS: u64 = 1 << 48;
 /// A vehicle that was off for this long was parked, which has ended its feed.
 pub const PARKED_DURATION_MS: i64 = 600_000;
 
-/// Bytes by UTC month, such as `2027-01`, and then by link.
+/// Bytes by the UTC month in which a billing month begins, such as `2027-01`, and then by link.
 pub type MonthlyUsage = BTreeMap<Name, BTreeMap<Name, LinkUsage>>;
 
 /// Bytes that the vehicle has sent and received on a link, with IP and UDP headers.

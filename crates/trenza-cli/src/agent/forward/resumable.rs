@@ -56,7 +56,6 @@ impl Forward {
     }
 
     /// Ends the tasks of a forward that has [stopped](Self::stop), while the agent continues.
-    #[allow(dead_code)]
     pub fn close(&self) {
         self.dialer.close();
     }

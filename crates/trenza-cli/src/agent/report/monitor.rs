@@ -1,21 +1,21 @@
 //! Samples the vehicle's links and feed, and keeps what its reports say.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trenza::{InterfaceTraffic, LinkHealth, LinkStats};
 use trenza_forward::relay::read_boot_time;
 use trenza_wire::status::{
-    AgentLinkStatus, CredentialStatus, LinkState, LinkStatus, LinkUsage, MonthlyUsage,
-    VehicleLinkStatus, VehicleReport,
+    AgentLinkStatus, CredentialStatus, LinkState, LinkStatus, LinkUsage, VehicleLinkStatus,
+    VehicleReport,
 };
 
 use super::drop_meter::{DatagramCounts, DropMeter};
 use super::events::{FeedMeasurement, find_cause};
 use super::feed_history::FeedHistory;
-use super::usage::UsageMeter;
 use crate::agent::Agent;
-use crate::config::{ClassName, LinkConfig};
+use crate::config::{AgentConfig, ClassName, LinkConfig};
 use crate::routing::describe_fault;
 
 /// The time constant of the links' average rates.
@@ -32,7 +32,8 @@ const MIN_UNSTABLE_FAILURE_COUNT: usize = 3;
 const FAILURE_WINDOW: Duration = Duration::from_secs(15);
 
 pub struct Monitor {
-    pub usage: UsageMeter,
+    /// The configuration by which `links` and `drop_meters` are indexed.
+    config: Option<Arc<AgentConfig>>,
     history: FeedHistory,
     /// It stays set while the feed is late, because backpressure later holds the bytes on the vehicle
     /// whatever the cause.
@@ -120,10 +121,10 @@ fn follow_rtt_rise(unloaded_rtt: Duration, rtt: Duration) -> Duration {
 }
 
 impl Monitor {
-    pub fn new(months: MonthlyUsage) -> Self {
+    pub fn new() -> Self {
         let now = Instant::now();
         Self {
-            usage: UsageMeter::new(now, months),
+            config: None,
             history: FeedHistory::default(),
             is_late_in_backend: false,
             start_time: read_boot_time(),
@@ -135,15 +136,18 @@ impl Monitor {
 
     /// Returns a report without its `usage`, `gateways` and `interval_s`.
     pub fn take_sample(&mut self, agent: &Agent) -> VehicleReport {
-        let (now, link_stats) = (Instant::now(), agent.endpoint.link_stats());
+        let (now, link_stats) = (Instant::now(), agent.links.list_stats());
+        let (config, forwards) = (agent.get_config(), agent.list_forwards());
         let credentials = agent.endpoint.credential_status();
-        self.usage.set_time(credentials.time.as_secs());
+        self.follow_config(&config);
         self.count_traffic(now, agent);
 
         let transport = agent.endpoint.realtime_status().unwrap_or_default();
-        let links = agent.describe_links(&link_stats);
-        let rtt = self.find_feed_rtt(&agent.config.links, &links, &link_stats);
-        let feeds = (agent.forwards.iter()).filter_map(|forward| forward.sample_feed(now, rtt));
+        let links = agent.links.describe(&link_stats);
+        let rtt = self.find_feed_rtt(&config.links, &links, &link_stats);
+        let feeds = forwards
+            .iter()
+            .filter_map(|forward| forward.sample_feed(now, rtt));
         let feeds =
             Vec::from_iter(feeds.chain(agent.tunnel.iter().filter_map(|each| each.sample_feed())));
         let age = feeds.iter().map(|feed| feed.age).max().unwrap_or_default();
@@ -166,6 +170,7 @@ impl Monitor {
         let uptime = read_boot_time() - self.start_time;
         feed.resumption = self.history.update_resumption(uptime, &feed);
         let mut warnings = self.describe_drops(now, agent);
+        warnings.extend(agent.list_config_warnings());
         warnings.extend(feeds.into_iter().filter_map(|feed| feed.warning));
         warnings
             .extend((agent.get_tunnel_status()).and_then(|status| describe_fault(status, uptime)));
@@ -176,10 +181,7 @@ impl Monitor {
                 .map(|fault| fault.to_string()),
         );
 
-        let links = links
-            .into_iter()
-            .zip(&agent.config.links)
-            .zip(&mut self.links);
+        let links = links.into_iter().zip(&config.links).zip(&mut self.links);
         let credentials = CredentialStatus::from(credentials);
         let report = VehicleReport {
             uptime_ms: uptime.as_millis() as u64,
@@ -216,9 +218,24 @@ impl Monitor {
         report
     }
 
+    /// Keeps the records of the links and forwards that a reload has kept.
+    fn follow_config(&mut self, config: &Arc<AgentConfig>) {
+        let old = self.config.replace(Arc::clone(config));
+        let old_links = old.iter().flat_map(|old| &old.links);
+        let mut links = Vec::from_iter(old_links.zip(&mut self.links));
+        self.links = Vec::from_iter(config.links.iter().map(|link| {
+            let kept = links.iter_mut().find(|(old, _)| old.name == link.name);
+            kept.map(|(_, record)| std::mem::take(*record))
+                .unwrap_or_default()
+        }));
+        if old.is_none_or(|old| old.forwards != config.forwards) {
+            self.drop_meters = Vec::from_iter(config.forwards.iter().map(|_| DropMeter::default()));
+        }
+    }
+
     fn describe_drops(&mut self, now: Instant, agent: &Agent) -> Vec<String> {
-        (self.drop_meters).resize_with(agent.forwards.len(), DropMeter::default);
-        let forwards = agent.forwards.iter().zip(&agent.config.forwards);
+        let config = agent.get_config();
+        let forwards = agent.list_forwards().into_iter().zip(&config.forwards);
         let meters = forwards.zip(&mut self.drop_meters);
         Vec::from_iter(meters.filter_map(|((forward, config), meter)| {
             let (input_count, dropped_count) = forward.count_datagrams()?;
@@ -262,18 +279,15 @@ impl Monitor {
         let interval = now - std::mem::replace(&mut self.sample_time, now);
         let period_s = RATE_PERIOD.max(interval).as_secs_f64();
         let totals = agent.endpoint.interface_traffic();
-        self.links.resize_with(totals.len(), Default::default);
-        let links = agent.config.links.iter().zip(totals);
-        for ((link, total), record) in links.zip(&mut self.links) {
+        for (total, record) in totals.into_iter().zip(&mut self.links) {
             let previous = std::mem::replace(&mut record.traffic, total);
             let added = LinkUsage {
-                sent_bytes: total.sent_bytes - previous.sent_bytes,
-                received_bytes: total.received_bytes - previous.received_bytes,
+                sent_bytes: total.sent_bytes.saturating_sub(previous.sent_bytes),
+                received_bytes: total.received_bytes.saturating_sub(previous.received_bytes),
             };
             if added.received_bytes > 0 {
                 record.receive_time = Some(now);
             }
-            self.usage.add_bytes(&link.name, link.backup, added);
             for (rate, bytes) in record
                 .rates
                 .iter_mut()

@@ -74,9 +74,9 @@ impl Agent {
     /// link copies.
     fn select_event_class(&self) -> Option<Class> {
         let sample = self.reporter.sample.borrow();
-        let links = sample.links.iter().zip(&self.config.links);
-        let classes = (links.filter(|(link, _)| link.is_working() && !link.backup))
-            .flat_map(|(_, config)| config.classes.iter().copied().map(Class::from));
+        let links = sample.links.iter();
+        let classes = (links.filter(|link| link.is_working() && !link.backup))
+            .flat_map(|link| self.links.get_classes(&link.name).iter());
         classes.filter(|class| *class != Class::Realtime).max()
     }
 }

@@ -1,0 +1,302 @@
+//! The agent's links: their configuration, their usage and their monthly limits.
+//!
+//! Invariant: the endpoint has the configured links, and one that has reached its `monthly_limit` carries no
+//! class but `realtime`. The limit is judged in memory, so it does not depend on the state directory.
+
+mod usage;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tracing::{info, warn};
+use trenza::{
+    Class, ClassSet, Endpoint, InterfaceId, InterfaceStatus, InterfaceTraffic, LinkSource,
+    LinkStats,
+};
+use trenza_linux::state_file::StateFile;
+use trenza_wire::status::{
+    AgentLinkStatus, BillingStatus, LinkState, LinkStatus, LinkUsage, MonthlyUsage,
+};
+
+use self::usage::{Calendar, UsageMeter};
+use crate::config::{AgentConfig, LinkConfig, Name};
+
+const METER_INTERVAL: Duration = Duration::from_millis(250);
+/// The same near a limit. A link can exceed its limit by what it carries in this time and a round trip.
+const MIN_METER_INTERVAL: Duration = Duration::from_millis(20);
+/// A limit is near if it could be reached within the interval at this rate, which is 1 Gbit/s.
+const MAX_BYTES_PER_S: f64 = 125e6;
+
+pub struct Links {
+    endpoint: Endpoint,
+    state: Mutex<State>,
+    usage_file: StateFile,
+}
+
+struct State {
+    /// In the configured order.
+    links: Vec<Link>,
+    meter: UsageMeter,
+}
+
+struct Link {
+    config: LinkConfig,
+    /// The endpoint's configuration while the limit is not reached.
+    transport: trenza::LinkConfig,
+    record: LinkRecord,
+}
+
+/// What a link keeps through a reload.
+#[derive(Default)]
+struct LinkRecord {
+    /// The endpoint's totals when they were last counted.
+    traffic: InterfaceTraffic,
+    billing: BillingStatus,
+    /// Whether the link has failed and not answered since.
+    has_failed: bool,
+}
+
+/// The endpoint's configuration of `links`. It gets the rank of each cost, since only their order matters.
+pub fn build_transport_links(links: &[LinkConfig]) -> Vec<trenza::LinkConfig> {
+    Vec::from_iter(links.iter().map(|link| {
+        let source = (link.address.map(LinkSource::Address))
+            .or(link.interface.clone().map(LinkSource::Interface))
+            .unwrap_or(LinkSource::Any);
+        trenza::LinkConfig {
+            backup: link.backup,
+            classes: link.classes.iter().copied().map(Class::from).collect(),
+            cost: links.iter().filter(|other| other.cost < link.cost).count() as u8,
+            ..trenza::LinkConfig::new(link.name.as_str(), source)
+        }
+    }))
+}
+
+impl Links {
+    /// Applies the limits before it returns. `transports` are the links with which `endpoint` has started.
+    pub fn spawn(
+        config: &AgentConfig,
+        transports: Vec<trenza::LinkConfig>,
+        endpoint: &Endpoint,
+    ) -> Result<Arc<Self>> {
+        let (usage_file, months) = StateFile::open(config.state_directory.join("usage.json"));
+        let links = Arc::new(Self {
+            endpoint: endpoint.clone(),
+            state: Mutex::new(State {
+                links: Vec::new(),
+                meter: UsageMeter::new(Instant::now(), months),
+            }),
+            usage_file,
+        });
+        links.replace_links(&config.links, transports)?;
+        let task = Arc::clone(&links);
+        // A slow disk must not delay the limits.
+        tokio::spawn(async move { tokio::join!(task.run_meter_loop(), task.run_save_loop()) });
+        Ok(links)
+    }
+
+    /// Applies a reloaded configuration.
+    pub fn set_links(&self, configs: &[LinkConfig]) -> Result<()> {
+        self.replace_links(configs, build_transport_links(configs))
+    }
+
+    fn replace_links(
+        &self,
+        configs: &[LinkConfig],
+        transports: Vec<trenza::LinkConfig>,
+    ) -> Result<()> {
+        let state = &mut *self.state.lock().unwrap();
+        self.count_traffic(state);
+        self.endpoint.set_links(transports.clone())?;
+        let records = state
+            .links
+            .drain(..)
+            .map(|link| (link.config.name, link.record));
+        let mut records = BTreeMap::from_iter(records);
+        let links = configs.iter().cloned().zip(transports);
+        state.links.extend(links.map(|(config, transport)| Link {
+            record: records.remove(&config.name).unwrap_or_default(),
+            config,
+            transport,
+        }));
+        self.count_traffic(state);
+        self.apply_limits(state);
+        Ok(())
+    }
+
+    async fn run_meter_loop(&self) {
+        let mut interval = MIN_METER_INTERVAL;
+        loop {
+            tokio::time::sleep(interval).await;
+            let state = &mut *self.state.lock().unwrap();
+            if self.count_traffic(state) {
+                self.apply_limits(state);
+            }
+            let billings = state.links.iter().map(|link| &link.record.billing);
+            let remainders =
+                billings.filter_map(|each| each.limit_bytes?.checked_sub(each.used_bytes));
+            let remaining_s = remainders.min().unwrap_or(u64::MAX) as f64 / MAX_BYTES_PER_S;
+            interval =
+                Duration::from_secs_f64(remaining_s).clamp(MIN_METER_INTERVAL, METER_INTERVAL);
+        }
+    }
+
+    async fn run_save_loop(&self) {
+        loop {
+            tokio::time::sleep(METER_INTERVAL).await;
+            let months = self
+                .state
+                .lock()
+                .unwrap()
+                .meter
+                .take_unsaved(Instant::now());
+            if let Some(months) = months {
+                self.usage_file.save(months).await;
+            }
+        }
+    }
+
+    /// Saves the last bytes of a stopping agent.
+    pub async fn save_usage(&self) {
+        let months = {
+            let state = &mut *self.state.lock().unwrap();
+            self.count_traffic(state);
+            state.meter.months.clone()
+        };
+        self.usage_file.save(months).await;
+    }
+
+    /// Returns whether a link has reached its limit, or is below it again.
+    fn count_traffic(&self, state: &mut State) -> bool {
+        let credentials = self.endpoint.credential_status();
+        let calendar = Calendar {
+            unix_time_s: credentials.time.as_secs(),
+            is_lower_bound: credentials.ignores_system_clock,
+        };
+        let mut has_change = false;
+        for (link, total) in (state.links.iter_mut()).zip(self.endpoint.interface_traffic()) {
+            let previous = std::mem::replace(&mut link.record.traffic, total);
+            let added = LinkUsage {
+                sent_bytes: total.sent_bytes - previous.sent_bytes,
+                received_bytes: total.received_bytes - previous.received_bytes,
+            };
+            let billing = state.meter.add_bytes(calendar, &link.config, added);
+            if billing.limit_reached != link.record.billing.limit_reached {
+                has_change = true;
+                let (link, used_bytes) = (link.config.name.as_str(), billing.used_bytes);
+                match billing.limit_reached {
+                    true => warn!(
+                        link,
+                        used_bytes, "monthly_limit reached; the link carries only realtime"
+                    ),
+                    false => info!(
+                        link,
+                        used_bytes, "the link is below its monthly_limit again"
+                    ),
+                }
+            }
+            link.record.billing = billing;
+        }
+        has_change
+    }
+
+    fn apply_limits(&self, state: &State) {
+        let links = state.links.iter().map(|link| trenza::LinkConfig {
+            classes: link.get_classes(),
+            ..link.transport.clone()
+        });
+        (self.endpoint.set_links(links.collect())).expect("the endpoint has accepted these links");
+    }
+
+    /// The classes that the link `name` may carry at present.
+    pub fn get_classes(&self, name: &str) -> ClassSet {
+        let state = self.state.lock().unwrap();
+        let link = (state.links.iter()).find(|link| link.config.name.as_str() == name);
+        link.map_or(ClassSet::EMPTY, Link::get_classes)
+    }
+
+    pub fn get_usage(&self) -> MonthlyUsage {
+        self.state.lock().unwrap().meter.get_recent_months()
+    }
+
+    /// The links that have reached their limits.
+    pub fn list_limited_links(&self) -> Vec<Name> {
+        let state = self.state.lock().unwrap();
+        let links = (state.links.iter()).filter(|link| link.record.billing.limit_reached);
+        links.map(|link| link.config.name.clone()).collect()
+    }
+
+    /// The endpoint's statistics, in which each route's interface is the link's index in the configuration.
+    pub fn list_stats(&self) -> Vec<LinkStats> {
+        let interfaces = self.endpoint.interfaces();
+        Vec::from_iter(
+            self.endpoint
+                .link_stats()
+                .into_iter()
+                .filter_map(|mut stats| {
+                    let index =
+                        (interfaces.iter()).position(|each| each.id == stats.route.interface)?;
+                    stats.route.interface = InterfaceId(index as u16);
+                    Some(stats)
+                }),
+        )
+    }
+
+    /// `link_stats` come from [`list_stats`](Self::list_stats).
+    pub fn describe(&self, link_stats: &[LinkStats]) -> Vec<AgentLinkStatus> {
+        let mut state = self.state.lock().unwrap();
+        let links = state.links.iter_mut().zip(self.endpoint.interfaces());
+        Vec::from_iter(links.enumerate().map(|(index, (link, interface))| {
+            let stats = link_stats.iter();
+            let stats = stats.filter(|stats| usize::from(stats.route.interface.0) == index);
+            link.describe(interface, stats)
+        }))
+    }
+}
+
+impl Link {
+    fn get_classes(&self) -> ClassSet {
+        let is_allowed =
+            |class: &Class| *class == Class::Realtime || !self.record.billing.limit_reached;
+        self.transport.classes.iter().filter(is_allowed).collect()
+    }
+
+    /// An interface has `stats` for each gateway that it has reached; the best in use describes it.
+    fn describe<'a>(
+        &mut self,
+        interface: InterfaceStatus,
+        stats: impl Iterator<Item = &'a LinkStats> + Clone,
+    ) -> AgentLinkStatus {
+        let has_failed = self.record.has_failed
+            || (stats.clone()).any(|stats| stats.health == trenza::LinkHealth::Failed);
+        let mut link = stats
+            .max_by_key(|stats| {
+                (
+                    stats.path_count > 0,
+                    !stats.standby,
+                    LinkState::from(stats.health),
+                )
+            })
+            .map_or_else(LinkStatus::default, LinkStatus::from);
+        link.backup = self.config.backup;
+        if interface.local_addresses.is_empty() {
+            link.state = LinkState::Down;
+        }
+        // The transport's state starts anew for each gateway, but a move repairs no link.
+        if link.state == LinkState::Unproven && has_failed {
+            link.state = LinkState::Failed;
+        }
+        if link.state != LinkState::Idle {
+            self.record.has_failed = link.state == LinkState::Failed;
+        }
+        AgentLinkStatus {
+            name: self.config.name.clone(),
+            local_addresses: interface.local_addresses,
+            error: interface.error,
+            cost: self.config.cost,
+            billing: self.record.billing.clone(),
+            link,
+        }
+    }
+}

@@ -1,0 +1,286 @@
+//! The bytes of each link in each billing month, which is named after the month in which it begins.
+//!
+//! Invariant: no change of the clock loses a byte, and only a clock that is trusted starts a new month
+//! early. In doubt a byte counts against the limit.
+
+use std::time::{Duration, Instant};
+
+use time::{Date, OffsetDateTime};
+use trenza_wire::status::{BillingStatus, LinkUsage, MonthlyUsage};
+
+use crate::config::{LinkConfig, Name};
+
+/// A crash loses the bytes of at most this time. A shorter one would wear a vehicle's flash memory.
+const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// The same while a backup link carries more than probes, or a link has used a part of its limit.
+const METERED_SAVE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_UNSAVED_BACKUP_BYTES: u64 = 16 << 10;
+/// A limit costs at most this many further saves a month, one for each such part of it.
+const LIMIT_PART_COUNT: u64 = 200;
+
+/// The agent's time, as certificates are judged by it.
+#[derive(Clone, Copy)]
+pub struct Calendar {
+    pub unix_time_s: u64,
+    /// Whether the system clock is implausible, so that the true time may be later.
+    pub is_lower_bound: bool,
+}
+
+/// The months from the start of year 0 to the one in which a billing month begins.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+struct BillingMonth(i32);
+
+impl BillingMonth {
+    fn from_time(unix_time_s: u64, billing_day: u8) -> Self {
+        let time = OffsetDateTime::from_unix_timestamp(unix_time_s.cast_signed());
+        let date = time.unwrap_or(OffsetDateTime::UNIX_EPOCH).date();
+        let month = Self(date.year() * 12 + i32::from(u8::from(date.month())) - 1);
+        Self(month.0 - i32::from(date < month.get_first_date(billing_day)))
+    }
+
+    fn parse(name: &Name) -> Option<Self> {
+        let (year, month) = name.as_str().split_once('-')?;
+        let [year, month] = [year, month].map(|text| text.parse::<u16>().ok().map(i32::from));
+        Some(Self(year? * 12 + month? - 1))
+    }
+
+    fn to_name(self) -> Name {
+        let name = format!("{:04}-{:02}", self.0 / 12, self.0 % 12 + 1);
+        name.try_into().expect("digits and '-' are a valid name")
+    }
+
+    /// A month that lacks `billing_day` begins on its last day.
+    fn get_first_date(self, billing_day: u8) -> Date {
+        let (year, month) = (
+            self.0 / 12,
+            time::Month::January.nth_next((self.0 % 12) as u8),
+        );
+        Date::from_calendar_date(year, month, billing_day.min(month.length(year)))
+            .unwrap_or(Date::MAX)
+    }
+}
+
+pub struct UsageMeter {
+    pub months: MonthlyUsage,
+    save_time: Instant,
+    unsaved_backup_bytes: u64,
+    has_unsaved_limit_part: bool,
+}
+
+impl UsageMeter {
+    pub fn new(now: Instant, months: MonthlyUsage) -> Self {
+        Self {
+            months,
+            save_time: now,
+            unsaved_backup_bytes: 0,
+            has_unsaved_limit_part: false,
+        }
+    }
+
+    /// Counts `added`, and returns the state of the link's present billing month.
+    pub fn add_bytes(
+        &mut self,
+        calendar: Calendar,
+        link: &LinkConfig,
+        added: LinkUsage,
+    ) -> BillingStatus {
+        let month = self.select_month(calendar, link);
+        self.add_to_month(month, &link.name, added);
+        // A clock that has stepped back over the billing day leaves bytes in the next month.
+        let used_bytes = (self.count_month(month, &link.name))
+            .saturating_add(self.count_month(BillingMonth(month.0 + 1), &link.name));
+        let (added_bytes, limit_bytes) = (sum_directions(added), link.get_limit_bytes());
+        if link.backup {
+            self.unsaved_backup_bytes += added_bytes;
+        }
+        if let Some(limit) = limit_bytes {
+            let count_parts = |bytes: u64| {
+                u128::from(bytes.min(limit)) * u128::from(LIMIT_PART_COUNT)
+                    / u128::from(limit.max(1))
+            };
+            self.has_unsaved_limit_part |=
+                count_parts(used_bytes - added_bytes) < count_parts(used_bytes);
+        }
+        BillingStatus {
+            first_date: month.get_first_date(link.billing_day).to_string(),
+            used_bytes,
+            limit_bytes,
+            limit_reached: limit_bytes.is_some_and(|limit| used_bytes >= limit),
+        }
+    }
+
+    fn select_month(&mut self, calendar: Calendar, link: &LinkConfig) -> BillingMonth {
+        let month = BillingMonth::from_time(calendar.unix_time_s, link.billing_day);
+        let recorded = self.months.range(month.to_name()..);
+        let recorded = recorded.filter(|(_, links)| links.contains_key(&link.name));
+        let recorded = Vec::from_iter(recorded.filter_map(|(name, _)| BillingMonth::parse(name)));
+        if calendar.is_lower_bound {
+            return recorded.into_iter().fold(month, BillingMonth::max);
+        }
+        // These were counted by a clock that was far ahead, and would otherwise be counted when they come.
+        for future in recorded.into_iter().filter(|each| each.0 > month.0 + 1) {
+            let links = self.months.get_mut(&future.to_name());
+            let usage = links.and_then(|links| links.remove(&link.name));
+            self.add_to_month(month, &link.name, usage.unwrap_or_default());
+            self.months.retain(|_, links| !links.is_empty());
+        }
+        month
+    }
+
+    fn add_to_month(&mut self, month: BillingMonth, link: &Name, added: LinkUsage) {
+        let links = self.months.entry(month.to_name()).or_default();
+        let total = links.entry(link.clone()).or_default();
+        total.sent_bytes = total.sent_bytes.saturating_add(added.sent_bytes);
+        total.received_bytes = total.received_bytes.saturating_add(added.received_bytes);
+    }
+
+    fn count_month(&self, month: BillingMonth, link: &Name) -> u64 {
+        let usage = (self.months.get(&month.to_name())).and_then(|links| links.get(link));
+        usage.copied().map_or(0, sum_directions)
+    }
+
+    /// The latest two months, which include each link's present one.
+    pub fn get_recent_months(&self) -> MonthlyUsage {
+        let months = self.months.iter().rev().take(2);
+        (months.map(|(month, links)| (month.clone(), links.clone()))).collect()
+    }
+
+    /// Returns all months if a save is due.
+    pub fn take_unsaved(&mut self, now: Instant) -> Option<MonthlyUsage> {
+        let is_urgent =
+            self.has_unsaved_limit_part || self.unsaved_backup_bytes > MAX_UNSAVED_BACKUP_BYTES;
+        let interval = match is_urgent {
+            true => METERED_SAVE_INTERVAL,
+            false => SAVE_INTERVAL,
+        };
+        (now - self.save_time >= interval).then(|| {
+            *self = Self::new(now, std::mem::take(&mut self.months));
+            self.months.clone()
+        })
+    }
+}
+
+fn sum_directions(usage: LinkUsage) -> u64 {
+    usage.sent_bytes.saturating_add(usage.received_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const JANUARY_2027_S: u64 = 1_798_761_600;
+    const DAY_S: u64 = 86_400;
+
+    fn create_link(billing_day: u8, limit_bytes: u64) -> LinkConfig {
+        let text =
+            format!("name = 'a'\nbilling_day = {billing_day}\nmonthly_limit = {limit_bytes}");
+        toml::from_str(&text).unwrap()
+    }
+
+    fn create_meter() -> UsageMeter {
+        UsageMeter::new(Instant::now(), MonthlyUsage::new())
+    }
+
+    /// `day` counts from 1 January 2027, and `None` is an unset clock.
+    fn add_on_day(
+        meter: &mut UsageMeter,
+        link: &LinkConfig,
+        day: Option<u64>,
+        bytes: u64,
+    ) -> BillingStatus {
+        let calendar = Calendar {
+            unix_time_s: day.map_or(0, |day| JANUARY_2027_S + (day - 1) * DAY_S),
+            is_lower_bound: day.is_none(),
+        };
+        let added = LinkUsage {
+            sent_bytes: bytes / 2,
+            received_bytes: bytes - bytes / 2,
+        };
+        meter.add_bytes(calendar, link, added)
+    }
+
+    #[test]
+    fn bytes_go_to_the_utc_month_of_their_time() {
+        let (mut meter, link) = (create_meter(), create_link(1, 1000));
+        for unix_time_s in [0, JANUARY_2027_S - 1, JANUARY_2027_S, JANUARY_2027_S + 1] {
+            let calendar = Calendar {
+                unix_time_s,
+                is_lower_bound: false,
+            };
+            meter.add_bytes(
+                calendar,
+                &link,
+                LinkUsage {
+                    sent_bytes: 10,
+                    received_bytes: 1,
+                },
+            );
+        }
+        let months = meter.get_recent_months();
+        let months =
+            (months.iter()).map(|(month, links)| (month.as_str(), links[&link.name].sent_bytes));
+        assert_eq!(Vec::from_iter(months), [("2026-12", 10), ("2027-01", 20)]);
+        assert_eq!(meter.months.len(), 3);
+    }
+
+    #[test]
+    fn short_month_begins_on_its_last_day() {
+        for (billing_day, day, expected_date) in [
+            (31, 30, "2026-12-31"),
+            (31, 31 + 27, "2027-01-31"),
+            (31, 31 + 28, "2027-02-28"),
+            (29, 31 + 28 + 28, "2027-02-28"),
+            (29, 31 + 28 + 29, "2027-03-29"),
+            (30, 365 + 31 + 28, "2028-01-30"),
+            (30, 365 + 31 + 29, "2028-02-29"),
+        ] {
+            let link = create_link(billing_day, 1000);
+            let status = add_on_day(&mut create_meter(), &link, Some(day), 0);
+            assert_eq!(status.first_date, expected_date);
+        }
+    }
+
+    #[test]
+    fn limit_lasts_until_the_billing_day_whatever_the_clock_did_meanwhile() {
+        // An unset clock, a step over the billing day, and a step into another year.
+        for wrong_day in [None, Some(46), Some(400)] {
+            let (mut meter, link) = (create_meter(), create_link(15, 1000));
+            assert!(!add_on_day(&mut meter, &link, Some(20), 600).limit_reached);
+            add_on_day(&mut meter, &link, wrong_day, 400);
+            let status = add_on_day(&mut meter, &link, Some(45), 0);
+            assert_eq!((status.used_bytes, status.limit_reached), (1000, true));
+            assert!(add_on_day(&mut meter, &link, None, 0).used_bytes >= 400);
+            assert!(!add_on_day(&mut meter, &link, Some(46), 0).limit_reached);
+            assert_eq!(add_on_day(&mut meter, &link, Some(400), 0).used_bytes, 0);
+        }
+    }
+
+    #[test]
+    fn random_clock_steps_lose_no_byte() {
+        for seed in 0..100 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (mut meter, link) = (create_meter(), create_link(rng.random_range(1..=31), 1000));
+            for _ in 0..100 {
+                let day = rng.random_bool(0.8).then(|| rng.random_range(1..500));
+                assert!(add_on_day(&mut meter, &link, day, 7).used_bytes >= 7);
+            }
+            let usages = meter.months.values().map(|links| links[&link.name]);
+            assert_eq!(usages.map(sum_directions).sum::<u64>(), 700, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn limit_adds_a_bounded_number_of_saves() {
+        let (mut meter, link) = (create_meter(), create_link(1, 1_000_000));
+        let start = meter.save_time;
+        let saves = (1..=6000).filter(|second| {
+            add_on_day(&mut meter, &link, Some(1), 1000);
+            (meter.take_unsaved(start + Duration::from_secs(*second))).is_some()
+        });
+        // The limit is reached after 1,000 s, and each later minute has one save.
+        assert_eq!(saves.count() as u64, LIMIT_PART_COUNT + 5000 / 60);
+    }
+}
