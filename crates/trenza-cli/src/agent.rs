@@ -22,7 +22,8 @@ use trenza::{Class, ClientConfig, Endpoint};
 use trenza_upload::Spool;
 use trenza_wire::protocol::AGENT_STOP_REASON;
 use trenza_wire::status::{
-    AgentStatus, ConnectedGateway, CredentialStatus, EventList, ReloadStatus, Status, TunnelStatus,
+    AgentStatus, ConnectedGateway, CredentialStatus, EventList, ForwardStatus, ReloadStatus,
+    Status, TunnelStatus,
 };
 use trenza_wire::upload::Manifest;
 
@@ -196,6 +197,15 @@ impl Agent {
         listening.chain(&set.retired).cloned().collect()
     }
 
+    fn list_forward_statuses(&self) -> Vec<ForwardStatus> {
+        let set = self.forwards.lock().unwrap();
+        Vec::from_iter(
+            set.listening
+                .iter()
+                .map(|(_, forward)| forward.get_status()),
+        )
+    }
+
     /// What the fleet view should show about the configuration's effects.
     fn list_config_warnings(&self) -> Vec<String> {
         let links = self.links.list_limited_links().into_iter();
@@ -228,20 +238,19 @@ impl StatusSource for Agent {
 
     fn get_status(&self) -> Status {
         let link_stats = self.links.list_stats();
-        let forwards = self.forwards.lock().unwrap().listening.clone();
         Status::Agent(AgentStatus {
             metrics_listen: self.get_config().metrics_listen,
             links: self.links.describe(&link_stats),
             gateways: ConnectedGateway::list_from_links(&link_stats),
             usage: self.links.get_usage(),
-            forwards: forwards.iter().map(|(_, each)| each.get_status()).collect(),
+            forwards: self.list_forward_statuses(),
             tunnel: self.get_tunnel_status(),
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
             uploads: self.uploads.get_status(),
             spool: self.spool.as_ref().map(Spool::get_status),
             event_store_error: self.reporter.recorder.get_store_error(),
             realtime: self.get_realtime_status(),
-            reload: Box::new(self.reload_status.lock().unwrap().clone()),
+            reload: self.reload_status.lock().unwrap().clone(),
             credentials: CredentialStatus {
                 renewal: Some(self.renewer.get_status()),
                 ..self.endpoint.credential_status().into()

@@ -29,6 +29,7 @@ use crate::values::{ClassName, Name, Protocol};
 
 #[derive(Debug, Deserialize, Serialize)]
 #[serde(rename_all = "lowercase", tag = "role")]
+#[allow(clippy::large_enum_variant, reason = "a process has one at a time")]
 pub enum Status {
     Agent(AgentStatus),
     Gateway(GatewayStatus),
@@ -90,7 +91,7 @@ pub struct AgentStatus {
     pub event_store_error: Option<String>,
     pub realtime: RealtimeStatus,
     #[serde(default)]
-    pub reload: Box<ReloadStatus>,
+    pub reload: ReloadStatus,
     #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
     pub transport: TransportStatus,

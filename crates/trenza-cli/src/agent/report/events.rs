@@ -211,7 +211,7 @@ impl Agent {
             session,
         };
         let mut kinds = Vec::new();
-        let forwards = Vec::from_iter(self.forwards.iter().map(|forward| forward.get_status()));
+        let forwards = self.list_forward_statuses();
         for forward in &forwards {
             let namesakes = forwards
                 .iter()
