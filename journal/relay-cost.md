@@ -20,3 +20,16 @@ A profile of `programs/cost.toml` with 29 vehicles, in a development build on a 
 | One write for several messages | Not built: a feed's messages are 20 ms apart, and its age may rise by 3 ms |
 
 **A wrong guess.** The relay's tasks, locks and timers were expected to matter. Nearly all of a connector's other time is the protocol and its wake-ups.
+
+## Against release 0.4
+
+Three alternating runs of commit ea6d4ce1 on a 32-vCPU AMD EPYC virtual machine: `programs/cost.toml` cut to 24 s, with `--scale 0.11 --node-count 2 --workers 1`. The lab marked the first two runs of each later row invalid.
+They include every other change since that release.
+
+| | Connector's cores | Gateways' cores | Gateways' MiB | Monitor age p99.9, ms |
+| --- | --- | --- | --- | --- |
+| Release 0.4 | 0.51, 0.52, 0.46 | 1.72, 1.66, 1.47 | 292, 289, 292 | 41.8, 41.6, 41.8 |
+| TCP | 0.50, 0.47, 0.45 | 1.83, 1.74, 1.62 | 329, 339, 327 | 41.3, 40.9, 41.3 |
+| Unix | 0.38, 0.39, 0.37 | 1.81, 1.71, 1.66 | 340, 329, 328 | 41.2, 41.1, 41.3 |
+
+The gateways' memory has grown by about 20 MiB each. One gateway had 11 to 23 MiB more with 38 vehicles, so most of that seems independent of their number.
