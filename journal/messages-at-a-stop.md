@@ -57,7 +57,7 @@ A message is in doubt if it has left for a connector, or a direct service's gate
 The agent sees the same packets in both cases, and TCP gives the service no identifier by which to drop a second copy. The message is counted and logged.
 That window is the round trip, plus the time to notice a silence (0.3 s) or an outage (under 1 s).
 
-The gateway's first record had only the streams that never arrived. Its test then lost a message that had arrived during the drain, and whose refusal the outage had dropped, so refusals are recorded too.
+The gateway's first record had only the streams that never arrived. Its test then lost a message that had arrived during the drain, and whose refusal the outage had dropped, so refusals are recorded too. So are streams whose request was never read: an independent check, by a model, lost over 200 of 300 messages that half a second of coverage had only opened.
 A stream that the gateway has acknowledged is queried only if a stateless reset shows the restart. After a verdict, a half-closed client would otherwise wait 5 minutes for a gateway that has crashed.
 
 **Tests.** `connector::messages`, `a_complete_message_waits_for_a_service_that_refuses`, `message_at_backend_restart_without_coverage`, `messages_at_site_loss`.

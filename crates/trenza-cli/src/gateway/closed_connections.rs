@@ -3,7 +3,7 @@
 //! Invariant: a connection is recorded only once it accepts no further stream, so no stream from its
 //! `next_stream` on has reached a service. Without a record, every stream is in doubt.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use trenza_linux::state_file::StateFile;
 use trenza_wire::protocol::Refusal;
 
-/// The most connections and refused streams that are recorded, together.
+/// The most connections and undelivered streams that are recorded, together.
 const MAX_ENTRY_COUNT: usize = 65_536;
 /// The most refused streams of one connection that are recorded.
-const MAX_REFUSED_COUNT: usize = 1024;
+const MAX_REFUSED_COUNT: usize = 8192;
 
 /// Which streams of one connection have given no byte to a service.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -22,12 +22,25 @@ pub struct ConnectionRecord {
     /// From the agent's `Identify` request.
     pub token: Option<u64>,
     /// It exceeds the ID of every bidirectional stream that the connection has accepted.
-    pub next_stream: u64,
+    next_stream: u64,
+    /// Those of them whose request has not been read. A later stream's packet opens all earlier ones.
+    #[serde(default)]
+    unread: BTreeSet<u64>,
     /// The latest of those that were refused before any byte to a service.
     refused: VecDeque<u64>,
 }
 
 impl ConnectionRecord {
+    pub fn add_stream(&mut self, stream: u64) {
+        self.next_stream = stream + 1;
+        self.unread.insert(stream);
+    }
+
+    /// Returns whether `stream` may be served, which it may not once its record has been taken.
+    pub fn start_stream(&mut self, stream: u64) -> bool {
+        self.unread.remove(&stream)
+    }
+
     /// The refusal itself may be lost with the connection.
     pub fn record_refusal(&mut self, stream: u64, refusal: Refusal) {
         if Refusal::UNDELIVERED.contains(&refusal) {
@@ -37,7 +50,7 @@ impl ConnectionRecord {
     }
 
     fn count_entries(&self) -> usize {
-        1 + self.refused.len()
+        1 + self.unread.len() + self.refused.len()
     }
 }
 
@@ -69,7 +82,11 @@ impl ClosedConnections {
     pub fn find_outcome(&self, token: u64, stream: u64) -> Refusal {
         let (records, _) = &*self.records.lock().unwrap();
         match records.iter().find(|each| each.token == Some(token)) {
-            Some(record) if stream >= record.next_stream || record.refused.contains(&stream) => {
+            Some(record)
+                if stream >= record.next_stream
+                    || record.unread.contains(&stream)
+                    || record.refused.contains(&stream) =>
+            {
                 Refusal::ServiceNotConnected
             }
             _ => Refusal::ServiceUnreachable,

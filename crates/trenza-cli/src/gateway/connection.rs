@@ -104,7 +104,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
             }
         });
         while let Ok((send, receive)) = session.connection.accept_bi().await {
-            session.record.lock().unwrap().next_stream = send.id().0 + 1;
+            session.record.lock().unwrap().add_stream(send.id().0);
             if confirmation_task.is_none() && session.connection.is_standby() {
                 let task = tokio::spawn(confirm_after_pauses(session.connection.clone()));
                 confirmation_task = Some(AbortOnDropHandle::new(task));
@@ -148,6 +148,11 @@ async fn send_announcement(connection: &Connection) {
 impl Session {
     async fn serve_stream(self: Arc<Self>, mut stream: Stream) {
         let request = read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await;
+        // A stream that ends with its connection stays unread in the record.
+        let is_cut = request.is_err() && self.connection.close_reason().is_some();
+        if is_cut || !self.record.lock().unwrap().start_stream(stream.send.id().0) {
+            return;
+        }
         let lacks_restarts = request.as_ref().is_ok_and(Request::lacks_restarts);
         let result = match request {
             Ok(Request::Upload(manifest)) => {
