@@ -125,3 +125,37 @@ In `nat_reboot` at `--scale 0.05` on real sockets, vehicles sent 23,300 packets 
 without hedging. A busy worker acknowledges a lone sample after up to 75 ms, and the client suspected its gateway after an RTT and 60 ms, so it asked the standby each time. A simulation's
 shards are too small to be busy. A lone write now has 40 ms more. In one busy shard of 1,200 vehicles, packets fell from 14,040 to 11,336 a second. The worst ages in `g1_gateway_crash` and its
 busy variant did not change; a feed whose samples are over 100 ms apart fails over 40 ms later.
+
+## A build between releases 0.2 and 0.3
+
+169 vehicles on two gateways of one worker, once on each of three 8-vCPU machines: release 0.2 took 1.65 to 1.80 cores and 281 to 302 MiB, and this build 0.95 to 1.10 cores and 188 to 199 MiB.
+With monitors and commands through a connector it took 1.02 to 1.04 cores and 202 to 209 MiB.
+
+The lab's library nodes carry feeds on [resumable streams](../docs/resumable-streams.md) with a standby connection, which release 0.2 did not have. They cost more:
+
+| Load | release 0.2 | Later |
+| --- | --- | --- |
+| `cost`, 121 vehicles on two nodes; four pairs of simultaneous runs | 0.43 to 0.48 cores, 111 MiB | 0.50 to 0.54 cores, 122 MiB |
+| `peak` with 300 or 360 vehicles on three workers, shortened: all flows back after the crash; three runs | 6.4 to 6.7 s | 6.4 to 7.1 s |
+| The monitor's p99.9 age over those runs | 2,300 ms | 76 ms |
+| `nat_reboot --scale 0.05 --workers 4`; one pair of simultaneous runs | 0.67 cores, 101 MiB | 0.83 cores, 158 MiB |
+| [S1](../docs/benchmarks.md#cpu-and-memory), three runs of 3 s | 9.5 to 9.6 KiB | 9.8 to 10.0 KiB |
+
+A vehicle with one connection, as in `nat_reboot`, pays most, because the standby doubles its connections and links.
+
+## After release 0.4
+
+The goal was 0.6 times that release's CPU time. The data path was not changed for it, and the gateway [takes about 1.06 times](relay-cost.md#against-release-04).
+One profile of a development build, with 73 vehicles on two gateways of a busy virtual machine, in a run whose generator lagged:
+
+| Part | Share of 19,000 samples |
+| --- | --- |
+| Workers in user space | 53% |
+| Workers in the kernel | 32% |
+| The store's threads | 11% |
+| Other threads | 4% |
+
+The largest functions of our own were `Entry::find_stream` (1.8%), a binary search over whole stream entries, and `handle_opened_packet` and `handle_short_packet` (1.7% and 1.6%). `BTreeMap::get_mut` had 1.1%.
+Huge pages were 62 and 72 MiB of the two gateways' 78 and 94 MiB of anonymous memory. How much of them was in use was not measured.
+
+Not tried: a constant-time stream lookup, a longer GRO hold, longer polling, pacing in batches, a receive batch in stages, and decryption into the service's buffer.
