@@ -77,9 +77,13 @@ def check_failover_after_connector_outage(has_trigger, loss_count=1):
         lambda: testbed.find_gateway(RECORDS) is not first, "move to another gateway"
     )
     time.sleep(8)
+    # If the forward still moves, the cut follows a move, which would start a whole backoff interval.
+    previous = testbed.find_gateway(RECORDS)
+    wait_until(lambda: testbed.find_gateway(RECORDS) is not previous, 12)
     current = testbed.find_gateway(RECORDS)
     order = sorted(
-        testbed.gateways, key=lambda each: (each is not current, each is not first)
+        testbed.gateways,
+        key=lambda each: (each is not current, each is not previous, each is not first),
     )
     isolated = order[: loss_count if has_trigger else 0]
     for gateway in isolated:
