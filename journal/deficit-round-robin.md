@@ -38,3 +38,9 @@ Through the programs, `feed_beside_open_transfers` had a message of 3.9 s, and n
 the feeds were current after 32 s with c840116 and after 4 s with this change alone. In the first 25 s, the gateway wrote 5,349 segments of 16 bytes a second, against 1,179 of 129. That is one run each, on a shared host.
 
 Random schedules did not change: 2 failures of 3,000 against 1, and 9 schedules above 0.8 of the bound in both.
+
+## Groups of streams
+
+Once forwards shared a connection, a request of 1 MB beside 50 transfers of another forward took 44 s on 10 Mbit/s, against 1.8 s with a connection for each forward.
+A turn's rank is therefore a virtual time in bytes, which each credit group advances separately (start-time fair queueing). That needs no second queue, and keeps the order within one group.
+Ranks that count turns were not built: a group of many small messages would wait for a full quantum of every other group between two messages.

@@ -1,11 +1,11 @@
-"""Open bugs and regression checks of forwards that share a connection."""
+"""Regression checks of forwards that share a connection."""
 
 import pytest
-from entries import create_check, run_entry
+from entries import create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("sharing.check_request_beside_many_transfers", "streams take turns, and not forwards", strict=True),
+    create_regression("sharing.check_request_beside_many_transfers"),
 ]
 # fmt: on
 

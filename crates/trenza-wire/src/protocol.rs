@@ -251,6 +251,12 @@ pub fn find_error_code(error: &anyhow::Error) -> Option<u64> {
     }
 }
 
+/// The credit group of the streams for `service`.
+pub fn compute_credit_group(service: &Name) -> u16 {
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(service.as_str());
+    (hash as u16).max(1)
+}
+
 /// Both halves of a bidirectional stream. Dropping it aborts the unfinished halves.
 pub struct Stream {
     pub send: SendStream,
@@ -267,10 +273,9 @@ impl Stream {
         Ok(Self { send, receive })
     }
 
-    /// Gives the bytes for `service` their own credit, for a stream whose reader may pause.
+    /// Gives the bytes for `service` their own credit and their own share of the connection's rate.
     pub fn assign_credit(&mut self, service: &Name) {
-        let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(service.as_str());
-        self.send.set_credit_group((hash as u16).max(1));
+        self.send.set_credit_group(compute_credit_group(service));
     }
 
     /// Aborts both halves with the code of `refusal`.

@@ -301,7 +301,7 @@ impl Session {
     async fn serve_service(&self, request: Box<Request>, stream: &mut Stream) -> Result<()> {
         let (name, class) = request.get_target().context(Refusal::InvalidRequest)?;
         self.apply_class(stream, class);
-        if matches!(*request, Request::Tcp { .. }) {
+        if matches!(*request, Request::Tcp { .. } | Request::Attach { .. }) {
             stream.assign_credit(name);
         }
         let _token =

@@ -14,6 +14,7 @@ impl Streams {
     pub fn set_credit_group(&mut self, id: StreamId, group: u16) {
         if let Some(half) = self.table.get_open_sender(id) {
             half.credit_group = group;
+            self.queue.update(id, half);
         }
     }
 

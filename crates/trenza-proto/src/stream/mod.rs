@@ -24,6 +24,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod transmission;
+mod turns;
 mod types;
 mod write_log;
 mod writing;

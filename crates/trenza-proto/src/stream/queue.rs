@@ -1,7 +1,8 @@
 //! The order in which the streams of a class send: deficit round robin.
 //!
-//! Invariant: among streams without a deadline or lost data, each sends one quantum before any other gets
-//! a second turn. Beside the turns, the stream with the shortest backlog gets up to a quarter of the
+//! Invariant: among a credit group's streams without a deadline or lost data, each sends one quantum before
+//! any other gets a second turn, and the groups get equal shares ([`Turns`]).
+//! Beside the turns, the stream with the shortest backlog gets up to a quarter of the
 //! bytes, so that a feed that needs more than an equal share does not wait like a transfer.
 //! See `journal/deficit-round-robin.md`.
 
@@ -9,6 +10,7 @@ use std::collections::BTreeSet;
 
 use super::quantum::{MAX_SHORT_BACKLOG, MIN_QUANTUM, PACKET_LENGTH, ShortCredit, compute_quantum};
 use super::send_half::SendHalf;
+use super::turns::Turns;
 use crate::{Class, ClassSet, StreamId};
 
 /// A turn of several packets lasts for at most 1/2,000 s. Above about 20 Mbit/s, a turn for each packet
@@ -32,7 +34,7 @@ enum Group {
 struct Position {
     class: Class,
     group: Group,
-    /// The deadline in nanoseconds, the number of the turn, or the backlog.
+    /// The deadline in nanoseconds, the virtual time of the turn, or the backlog.
     rank: u64,
 }
 
@@ -41,6 +43,7 @@ struct Position {
 pub(super) struct QueueEntry {
     position: Option<Position>,
     pending_count: u64,
+    credit_group: u16,
     /// Bytes sent in the current turn, with the balance of the previous one. The deficit is what they
     /// leave of the quantum.
     turn_length: i16,
@@ -51,6 +54,12 @@ pub(super) struct QueueEntry {
 }
 
 impl QueueEntry {
+    /// The stream's key in [`Turns`], if it waits for a turn.
+    fn get_turn_key(&self) -> Option<(Class, u16)> {
+        let position = self.position?;
+        (position.group != Group::Deadline).then_some((position.class, self.credit_group))
+    }
+
     fn list_positions(&self) -> [Option<Position>; 2] {
         let by_backlog = |position| Position {
             group: Group::Shortest,
@@ -80,7 +89,7 @@ pub(super) struct SendQueue {
     stream_count: u32,
     /// The connection's share of its links, in bytes per second.
     pub send_rate: u32,
-    turn_count: u64,
+    turns: Turns,
     /// Bit `n` is set if `Class::ALL[n]` last served a stream with a deadline. Such streams
     /// alternate with the others, so that neither group starves.
     served_deadline: u8,
@@ -128,7 +137,7 @@ impl SendQueue {
         if self.stream_count == 1 || selection != Selection::InTurn || half.deadline().is_some() {
             return u64::MAX;
         }
-        match self.compute_quantum() {
+        match self.compute_quantum(half.class) {
             PACKET_LENGTH.. => u64::MAX,
             // The quantum may have shrunk during the turn.
             quantum => (quantum.saturating_sub_signed(half.queue_entry.turn_length.into()))
@@ -136,10 +145,11 @@ impl SendQueue {
         }
     }
 
-    fn compute_quantum(&self) -> u64 {
+    fn compute_quantum(&self, class: Class) -> u64 {
         let rate = u64::from(self.send_rate);
         let limit = (rate / MIN_TURNS_PER_SECOND).clamp(PACKET_LENGTH, MAX_TURN_LENGTH);
-        compute_quantum(rate, self.stream_count()).min(limit)
+        let turn_count = self.turns.count_round_turns(class).max(self.stream_count());
+        compute_quantum(rate, turn_count).min(limit)
     }
 
     fn list_groups(&self, class: Class) -> [Group; 3] {
@@ -196,7 +206,7 @@ impl SendQueue {
             Selection::ShortestBacklog => credit.spend(length),
         }
         credit.earn(length);
-        let quantum = self.compute_quantum();
+        let quantum = self.compute_quantum(half.class);
         let deficit = quantum as i64 - turn_length;
         // A smaller deficit is not worth a frame, and is carried over to the next turn.
         let has_turn_ended = deficit < MIN_QUANTUM as i64 / 2;
@@ -218,10 +228,14 @@ impl SendQueue {
         self.backlogs[half.class.index()] += pending_count;
         self.stream_count += u32::from(pending_count > 0);
 
-        let kept = previous.filter(|_| !has_turn_ended);
-        let position = (pending_count > 0).then(|| self.select_position(half, kept));
+        let previous_key = half.queue_entry.get_turn_key();
+        let position = (pending_count > 0).then(|| self.select_position(half, has_turn_ended));
         let entry = &mut half.queue_entry;
+        entry.credit_group = half.credit_group;
         (entry.position, entry.pending_count) = (position, pending_count);
+        if let Some(key) = previous_key.filter(|key| entry.get_turn_key() != Some(*key)) {
+            self.turns.remove_stream(key);
+        }
         entry.turn_length *= i16::from(position.is_some());
         // An only stream is next in turn anyway.
         entry.is_short = self.stream_count > 1
@@ -241,7 +255,7 @@ impl SendQueue {
         }
     }
 
-    fn select_position(&mut self, half: &SendHalf, previous: Option<Position>) -> Position {
+    fn select_position(&mut self, half: &SendHalf, has_turn_ended: bool) -> Position {
         let is_late = half.queue_entry.is_late;
         let group = match half.deadline() {
             Some(_) if is_late => Group::Deadline,
@@ -249,16 +263,36 @@ impl SendQueue {
             Some(_) => Group::Deadline,
             None => Group::RoundRobin,
         };
-        let rank = match (half.deadline(), previous) {
+        let (class, key) = (half.class, (half.class, half.credit_group));
+        let is_added = half.queue_entry.get_turn_key() == Some(key);
+        let rank = match (half.deadline(), half.queue_entry.position) {
             (Some(deadline), _) if is_late => u64::MAX - deadline.as_nanos(),
             (Some(deadline), _) if group == Group::Deadline => deadline.as_nanos(),
-            (_, Some(previous)) if previous.group != Group::Deadline => previous.rank,
+            (_, Some(previous)) if is_added && !has_turn_ended => previous.rank,
             _ => {
-                self.turn_count += 1;
-                self.turn_count
+                if !is_added {
+                    self.turns.add_stream(key);
+                }
+                let (head_rank, quantum) = (self.get_head_rank(class), self.compute_quantum(class));
+                (self.turns).assign_rank(key, head_rank, half.buffer.pending_count(), quantum)
             }
         };
-        let class = half.class;
         Position { class, group, rank }
+    }
+
+    /// The virtual time of `class`: the rank of its current turn.
+    fn get_head_rank(&self, class: Class) -> u64 {
+        let find_rank = |group| {
+            let bound = |rank| (Position { class, group, rank }, StreamId(rank));
+            Some(
+                self.streams
+                    .range(bound(0)..=bound(u64::MAX))
+                    .next()?
+                    .0
+                    .rank,
+            )
+        };
+        let groups = [Group::RoundRobin, Group::Retransmission];
+        groups.into_iter().find_map(find_rank).unwrap_or(0)
     }
 }

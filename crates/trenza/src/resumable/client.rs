@@ -36,6 +36,8 @@ const RESET_CLASS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 pub struct ClientConfig {
     /// The class of every stream.
     pub class: Class,
+    /// The [credit group](crate::SendStream::set_credit_group) of every stream.
+    pub credit_group: u16,
     /// How `Realtime` streams use the standby connection. Other classes never hedge.
     pub hedging: Hedging,
     /// The application's bytes at the start of a session request. While this is empty, no session is
@@ -57,6 +59,7 @@ impl ClientConfig {
     pub fn new(class: Class) -> Self {
         Self {
             class,
+            credit_group: 0,
             hedging: Hedging::default(),
             session_prefix: Bytes::new(),
             retried_codes: Vec::new(),
@@ -341,6 +344,7 @@ impl Client {
         let manager = SessionManager::new(&config);
         let (publisher, connections) = watch::channel(Connections {
             class: config.class,
+            credit_group: config.credit_group,
             unreachable: Some(manager.unreachable.clone()),
             ..Connections::default()
         });

@@ -110,6 +110,7 @@ pub(super) struct Connections {
     pub primary: Option<Connection>,
     pub standby: Option<Connection>,
     pub class: Class,
+    pub credit_group: u16,
     /// Gets the ID of a connection whose gateway does not reach the accepting process.
     pub unreachable: Option<watch::Sender<Option<u64>>>,
 }
@@ -189,6 +190,7 @@ impl Pipes<Pipe> for TaskPipes<'_> {
             return None;
         };
         send.set_class(self.connections.class);
+        send.set_credit_group(self.connections.credit_group);
         self.has_opened = true;
         Some(Pipe::with_hop(send, receive))
     }

@@ -148,7 +148,8 @@ impl SendStream {
     }
 
     /// Every stream starts in group 0. If the peer has a `connection_window_reserve`, each group may
-    /// have 4 MiB unread there, however much the paused readers of other groups hold.
+    /// have 4 MiB unread there, however much the paused readers of other groups hold. The groups of a
+    /// class also get equal shares of the connection's rate, whatever their stream counts.
     pub fn set_credit_group(&mut self, group: u16) {
         (self.connection).update(|connection, _| connection.set_credit_group(self.id, group));
     }

@@ -13,7 +13,7 @@ use trenza::resumable::{
     StreamError, StreamKind,
 };
 use trenza_forward::relay::tcp::{MESSAGE_TIMEOUT, ProgramSocket};
-use trenza_wire::protocol::{InstanceId, Refusal, Request, encode_message};
+use trenza_wire::protocol::{InstanceId, Refusal, Request, compute_credit_group, encode_message};
 use trenza_wire::status::SessionState;
 
 use super::Forward;
@@ -31,6 +31,7 @@ const INITIAL_WINDOW: u64 = 64 << 10;
 /// Starts asking each of the dialer's gateways for a session with the forward's service.
 pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
     let mut client_config = ClientConfig::new(config.class.into());
+    client_config.credit_group = compute_credit_group(&config.service);
     client_config.hedging = config.hedging;
     // The gateways report a silent connector.
     client_config.probes_idle_routes = false;

@@ -144,3 +144,35 @@ fn request_loops_leave_transfers_half_of_an_equal_share() {
         );
     }
 }
+
+#[test]
+fn credit_groups_get_equal_shares_whatever_their_stream_counts() {
+    for seed in 0..100 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut sender = create_sender(4000 << rng.random_range(0..12), []);
+        let (group_count, mut groups) = (rng.random_range(2..5), BTreeMap::new());
+        for group in 0..group_count {
+            for _ in 0..rng.random_range(1..=[40, 1, 8, 3][group]) {
+                let id = sender.open(Class::Standard);
+                write_zeros(&mut sender, id, 10_000);
+                sender.streams.set_credit_group(id, group as u16);
+                groups.insert(id, group);
+            }
+        }
+        let mut shares = vec![0; group_count];
+        // More packets would exceed the initial credit, since the test has no reader.
+        for packet_index in 0..250 {
+            if packet_index == 100 {
+                // The first round was ranked with the larger quantum of fewer streams.
+                shares.fill(0);
+            }
+            for chunk in send_chunks(&mut sender).unwrap() {
+                shares[groups[&chunk.id]] += usize::from(chunk.length);
+                write_zeros(&mut sender, chunk.id, chunk.length.into());
+            }
+        }
+        let mean = shares.iter().sum::<usize>() / group_count;
+        let is_fair = |share: &usize| share.abs_diff(mean) < mean / 4;
+        assert!(shares.iter().all(is_fair), "seed {seed}: {shares:?}");
+    }
+}
