@@ -12,7 +12,7 @@ ENTRIES = [
     create_lab_run("other_random_schedules", "explore 752002222 752000569 752003051 752003077 790004588 790005946 790008428", "stalls in schedules that are not classified"),
     create_lab_run("feed_backlog_beside_many_flows", "explore 782003311", "the feed has not caught up when the run ends"),
     create_lab_run("gateway_fault_on_long_link", "explore 20060791 784019091", "the vehicle lacks a gateway for 20 s"),
-    create_lab_run("feed_at_overlapping_gateway_faults", "explore 771001562 771000908 771000960 771001757", "the feed leaves its gateways after the bound"),
+    create_lab_run("feed_at_overlapping_gateway_faults", "explore 961000088 961000113 961000218 961000237", "the feed leaves its gateways after the bound"),
     create_lab_run("many_dials_on_slow_link", "explore 8067711 8083119 8097849", "75 dials take over 30 s"),
     create_lab_run("challenges_released_by_a_stall", "simulate regressions/challenges_released_by_a_stall 78 90", "stalls on some seeds"),
     create_lab_run("announcement_seen_as_a_copy", "simulate regressions/announcement_seen_as_a_copy 60", "stalls on some seeds"),
