@@ -19,6 +19,8 @@ Each row is one stripped musl build with fat LTO. Features were added meanwhile,
 | Without the parsers of the backend's configurations, and `trenza` at `"z"` | 11.98 M |
 | The machine outliner, and tun-rs at `opt-level = 3`: **rejected** | 12.06 M |
 | tun-rs without `address-management`, which linked a second netlink stack | 11.81 M; aarch64 10.07 M, armv7 9.88 M |
+| With link costs and reloads | 12.01 M |
+| `trenza-proto` at `"z"` too | 11.85 M; ARM not built again |
 
 The outliner saved 0.48 MB of code on a somewhat later commit, but added 0.41 MB of unwind tables. `panic = "abort"` would save about 2 MB of those, and was not built:
 an internal error in one connection would then end the agent. A compressed executable was not built either, because its code would become anonymous memory.
