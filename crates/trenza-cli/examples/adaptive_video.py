@@ -9,10 +9,10 @@ import json
 import sys
 import urllib.request
 
-import gi
+import gi  # type: ignore[import-not-found]
 
 gi.require_version("Gst", "1.0")
-from gi.repository import Gst
+from gi.repository import Gst  # type: ignore[import-not-found]
 
 POLL_INTERVAL_MS = 100
 # The rest covers RTP headers, keyframes and the encoder's errors.
@@ -46,7 +46,7 @@ def fetch_available_kbit_s(metrics_address: str) -> float:
         with opener.open(
             f"http://{metrics_address}/rate?class=video", timeout=1
         ) as answer:
-            return json.load(answer)["available_bit_s"] / 1000
+            return float(json.load(answer)["available_bit_s"]) / 1000
     except OSError:
         return 0
 
