@@ -12,10 +12,11 @@ mod settings;
 #[cfg(test)]
 mod tests;
 
+use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::os::fd::OwnedFd;
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
@@ -120,7 +121,20 @@ pub struct Host {
     options: watch::Sender<HostOptions>,
     status: watch::Receiver<HostStatus>,
     queue: DeviceQueue,
+    // Fields are dropped in order: closing `options` stops the keeper, and the lock is released after its end.
+    _keeper: KeeperGuard,
     _lock: NameLock,
+}
+
+/// Its drop waits until the keeper has ended, so that no route is restored after the [`Host`] is gone.
+struct KeeperGuard(Mutex<mpsc::Receiver<Infallible>>);
+
+impl Drop for KeeperGuard {
+    fn drop(&mut self) {
+        if let Ok(receiver) = self.0.get_mut() {
+            let Err(mpsc::RecvError) = receiver.recv();
+        }
+    }
 }
 
 impl Host {
@@ -137,6 +151,7 @@ impl Host {
         let (queue, kept_queues) = (queues[0].clone(), queues.clone());
         let (options, option_receiver) = watch::channel(options);
         let (status_sender, status) = watch::channel(HostStatus::default());
+        let (end_sender, end_receiver) = mpsc::channel();
         run_on_thread(async move |result_sender| {
             let mut keeper = Keeper::new(option_receiver, status_sender, kept_queues)?;
             // Any other failure may come from an interface that is changing, as at boot, so it is retried.
@@ -146,6 +161,7 @@ impl Host {
             }
             drop(result_sender.send(Ok(())));
             keeper.run().await;
+            drop(end_sender);
             Ok(())
         })?;
         Ok((
@@ -153,6 +169,7 @@ impl Host {
                 options,
                 status,
                 queue,
+                _keeper: KeeperGuard(Mutex::new(end_receiver)),
                 _lock: lock,
             },
             queues,
