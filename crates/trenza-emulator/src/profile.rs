@@ -9,7 +9,7 @@ use crate::{Bursts, Capacity, ChannelConfig, LinkConfig, Policer, RebindMode, Re
 /// The upper bound of every rate and time, which keeps the arithmetic far from overflow.
 const MAX_VALUE: f64 = 1e9;
 
-/// A link in the units of a configuration file. `docs/emulator.md` describes each field.
+/// A link in the units of a configuration file. The crate's README describes each field.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LinkProfile {

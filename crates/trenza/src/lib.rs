@@ -14,7 +14,8 @@
 //! ```no_run
 #![doc = include_str!("../examples/client.rs")]
 //! ```
-
+//!
+#![doc = include_str!("operation.md")]
 #![deny(unsafe_code)]
 
 mod config;

@@ -200,7 +200,7 @@ fn sigterm_resets_what_is_still_open_and_exits_with_success() {
     }
 }
 
-/// The default windows guarantee this for 14 (docs/streams.md).
+/// The default windows guarantee this for 14 (`trenza_proto::stream`).
 #[test]
 fn connections_that_are_not_read_do_not_block_the_others_of_their_forward() {
     let testbed = start_direct_testbed(|_| {});

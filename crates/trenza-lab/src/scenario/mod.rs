@@ -1,4 +1,4 @@
-//! The scenario file format. `docs/scenarios.md` describes every field.
+//! The scenario file format. `scenarios/README.md` describes every field.
 
 mod check;
 mod fault;

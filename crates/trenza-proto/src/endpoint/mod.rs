@@ -1,4 +1,6 @@
 //! The endpoint: all connections and links of one client, or of one worker of a server.
+//!
+#![doc = include_str!("design.md")]
 
 mod accept;
 mod address_check;

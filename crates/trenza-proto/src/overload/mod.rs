@@ -1,8 +1,10 @@
 //! A server worker's response to overload.
 //!
 //! The worker reports the delay of its input queues to its clients, which then send fewer probes and
-//! retransmissions. While a queue stands, it lowers its limits. `docs/overload.md` has the contract, and
-//! `journal/measured-input-queue.md` the measurements.
+//! retransmissions. While a queue stands, it lowers its limits.
+//! `journal/measured-input-queue.md` has the measurements.
+//!
+#![doc = include_str!("design.md")]
 
 mod input;
 mod limits;

@@ -1,8 +1,10 @@
-//! Streams that outlive connections and gateways (docs/resumable-streams.md).
+//! Streams that outlive connections and gateways.
 //!
 //! A [`Stream`] is one end. It is *attached* to the other end by one or more reliable byte pipes,
 //! which the caller provides through [`Pipes`]. A [`SessionTable`] tells the accepting process which
 //! stream a new pipe belongs to.
+//!
+#![doc = include_str!("design.md")]
 
 mod attachment;
 mod backlog;

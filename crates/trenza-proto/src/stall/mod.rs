@@ -15,6 +15,8 @@
 //! | [`StallRecovery`] | Applies the others to a connection's streams and paths; it has no state |
 //!
 //! `journal/stall-probes.md` has the measured gain of each rule.
+//!
+#![doc = include_str!("design.md")]
 
 mod detector;
 mod policy;

@@ -1,4 +1,6 @@
 //! Streams and their flow control (RFC 9000 sections 2 to 4).
+//!
+#![doc = include_str!("design.md")]
 
 mod budget;
 mod coalescing;

@@ -1,8 +1,9 @@
 //! Streams that continue through the crash, pause or upgrade of a gateway.
 //!
 //! A vehicle opens them with a [`Client`]. They end in one process with an [`Acceptor`], to which the
-//! gateways relay them, or on the gateways themselves with [`accept_distributed`]. The manual's
-//! resumable-streams.md explains the model.
+//! gateways relay them, or on the gateways themselves with [`accept_distributed`].
+//!
+#![doc = include_str!("usage.md")]
 
 mod acceptor;
 mod client;
