@@ -21,7 +21,7 @@ fn load_directory(name: &str) -> Vec<Scenario> {
         .unwrap()
         .map(|entry| entry.unwrap().path());
     paths
-        .filter(|path| path.is_file())
+        .filter(|path| path.extension() == Some("toml".as_ref()))
         .map(|path| Scenario::load(&path).unwrap())
         .collect()
 }
