@@ -50,4 +50,4 @@ A verdict now holds for its classes until the gateway serves them again. Their d
 **Tests.** `refused_stream_finds_the_only_gateway_that_reaches_its_peer_and_stays_there`, `refused_stream_tries_every_gateway_over_a_long_or_a_backup_link`, `stream_that_every_live_gateway_refuses_fails_after_15_s`.
 
 **Independent check of the 60 s,** by a model, from the code only: justified. The 15 s apply when no gateway reaches the peer, which is unknown while one is untried, and an earlier reset would end a stream that has a working route.
-The extension ends 3 s after the first round, and new streams keep 15 s. The figures of 15 and 20 s in `docs/connector.md` do not mention it.
+The extension ends 3 s after the first round, and new streams keep 15 s. The figures of 15 and 20 s in the manual do not mention it.

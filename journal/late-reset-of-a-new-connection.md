@@ -17,7 +17,7 @@ Seconds until the reset, with the programs, for ten new and two open connections
 | 3 | 650 ms | 15.0 to 21.5 | 15.0 to 15.6 | 21.5 |
 | 24 | 650 ms | 15.0 to 21.4 | 15.0 to 15.4 | 38.3 |
 
-What remains is the last attempt's round trip. An open stream may wait 60 s from its first refusal [while gateways are untried](choice-of-a-gateway-for-each-class.md). `docs/connector.md` said 20 s, and now gives both.
+What remains is the last attempt's round trip. An open stream may wait 60 s from its first refusal [while gateways are untried](choice-of-a-gateway-for-each-class.md). The manual said 20 s, and now gives both.
 
 **Not built.** A timer without a last attempt would reset a stream whose links fail during the 15 s.
 

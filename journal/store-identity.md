@@ -20,7 +20,7 @@ left unfinished looked complete, some complete ones looked unfinished for an hou
 in the first run of `a_gateway_that_was_stopped_during_a_move_refuses_the_original`. An adopted ID is now announced at once.
 
 **Limits.** A gateway that missed a move and reaches no peer has the same inputs as one whose peers are merely down; refusing would stop uploads at every node failure.
-A restore over the store in use destroys files by itself. Both are in docs/stores.md.
+A restore over the store in use destroys files by itself. Both are in docs/limits.md.
 
 ## What an independent check, by a model, found
 

@@ -3,7 +3,7 @@
 **Problem.** A used port went to any vehicle after 120 s and [1.5 s of silence](udp-port-reuse-after-the-hold-down.md). Silence proves nothing, so a late datagram could reach another vehicle.
 The listening also lost data: once 8,000 flows had ended, and with them the process's quarter of the ports, 400 of 800 new flows' requests missed a deadline of 1.2 s.
 
-**Decision.** A port belongs to its vehicle for an hour, and nothing listens. All 800 requests arrive. [The manual](../docs/udp.md#source-ports) has the rules.
+**Decision.** A port belongs to its vehicle for an hour, and nothing listens. All 800 requests arrive. [The manual](../docs/forwarding.md#source-ports) has the operator's rules.
 The options below were rejected by reasoning, and not built.
 
 | Question | Chosen | Rejected |

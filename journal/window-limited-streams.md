@@ -3,7 +3,7 @@
 ## Problem
 
 Adding a path must leave a stream 97% of its rate on the best path alone. The test of 108 chosen combinations passed. A
-sweep of 2,250 (docs/scheduling.md) found 172 below 97%, the worst at 73%. Nearly all had a fast lossy link, a slow one,
+sweep of 2,250 found 172 below 97%, the worst at 73%. Nearly all had a fast lossy link, a slow one,
 and a fixed window. Such a stream's rate is its window divided by the time that a byte occupies it, so any byte on a
 slower path costs rate, and two rules put bytes there:
 
