@@ -3,8 +3,9 @@
 #![no_main]
 
 use trenza_fuzz::{CLIENT_TLS, SERVER_NAME, SERVER_TLS};
-use trenza_proto::crypto::{Level, TlsOutput, TlsSession};
-use trenza_proto::wire::TransportParameters;
+use trenza_proto::crypto::{Level};
+use trenza_proto::tls::{TlsOutput, TlsSession};
+use trenza_proto::wire::{TransportParameters};
 
 libfuzzer_sys::fuzz_target!(|input: (Vec<(u16, u8)>, &[u8])| {
     let (edits, messages) = input;

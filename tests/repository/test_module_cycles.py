@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 CRATES_DIRECTORY = Path(__file__).parents[2] / "crates"
-CRATES_WITH_CYCLES = {"trenza-proto"}
+UNIT_TESTS = re.compile(r"\n#\[cfg\((?:test|all\(test, .*\))\)\]\nmod tests \{")
 COMMENT_OR_LITERAL = re.compile(
     r"""//[^\n]*|\bb?r(#*)".*?"\1|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.DOTALL
 )
@@ -16,7 +16,7 @@ TOKEN = re.compile(r"\w+|::|[{},;*]")
 
 
 def read_tokens(path: Path) -> list[str]:
-    text = path.read_text().partition("\n#[cfg(test)]\nmod tests {")[0]
+    text = UNIT_TESTS.split(path.read_text())[0]
     return TOKEN.findall(COMMENT_OR_LITERAL.sub(" ", text))
 
 
@@ -87,7 +87,7 @@ def find_cycle(source_directory: Path) -> list[str]:
 )
 def test_crate_has_no_cycle(crate: str) -> None:
     cycle = find_cycle(CRATES_DIRECTORY / crate / "src")
-    assert bool(cycle) == (crate in CRATES_WITH_CYCLES), " uses ".join(cycle)
+    assert not cycle, " uses ".join(cycle)
 
 
 @pytest.mark.parametrize(

@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use rustls::ClientConfig;
 use trenza_proto::connection_id::IdCodec;
-use trenza_proto::crypto::{ApplicationKeys, TlsOutput, TlsSession};
+use trenza_proto::crypto::ApplicationKeys;
 use trenza_proto::pki::{Authority, Role};
-use trenza_proto::tls::{ServerTls, build_client_tls, build_server_tls};
+use trenza_proto::tls::{ServerTls, TlsOutput, TlsSession, build_client_tls, build_server_tls};
 use trenza_proto::wire::{ConnectionId, TransportParameters, write_short_header};
 use trenza_proto::{PathId, Steering};
 

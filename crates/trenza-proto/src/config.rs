@@ -1,9 +1,14 @@
 //! Settings that both sides of a connection have.
 
+use std::fmt;
+use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::QlogSink;
+use crate::ClassSet;
+
+/// Our `max_ack_delay`, which is also what we ask of the peer.
+pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 
 /// Which congestion controller each link runs.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -85,4 +90,40 @@ impl Default for TransportConfig {
             qlog: None,
         }
     }
+}
+
+/// What a client's interface may be used for.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct InterfaceConfig {
+    /// Used only when the other interfaces do not suffice.
+    pub backup: bool,
+    /// The classes that it carries, in both directions.
+    pub classes: ClassSet,
+    /// Orders the interfaces by price. `bulk` uses only the cheapest that work, `standard` and `video` add
+    /// dearer ones for a backlog, and `realtime` ignores it except among backups.
+    pub cost: u8,
+}
+
+impl InterfaceConfig {
+    /// Whether it is a regular interface for every class, at any cost.
+    pub(crate) fn is_unrestricted(self) -> bool {
+        !self.backup && self.classes == ClassSet::ALL
+    }
+}
+
+impl Default for InterfaceConfig {
+    fn default() -> Self {
+        Self {
+            backup: false,
+            classes: ClassSet::ALL,
+            cost: 0,
+        }
+    }
+}
+
+/// Where the traces of an endpoint's connections go.
+pub trait QlogSink: fmt::Debug + Send + Sync {
+    /// Returns the output for a new connection, or `None` to leave it untraced. `file_name` has only
+    /// ASCII letters, digits, `-` and `.`. Each write is one record, and an error ends the trace.
+    fn create_trace(&self, file_name: &str) -> Option<Box<dyn Write + Send>>;
 }

@@ -14,7 +14,7 @@ use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{LinkId, Links, PeerId, ProbeNonce};
 use crate::memory_budget::MemoryBudget;
 use crate::overload::{Load, OverloadController};
-use crate::recovery::{AckGroups, SentPacket};
+use crate::packet_space::{AckGroups, SentPacket};
 use crate::wire::ResetToken;
 use crate::{
     ConnectionHandle, EndpointStats, Event, FourTuple, Instant, InterfaceId, Side, TransportConfig,

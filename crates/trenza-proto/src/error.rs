@@ -124,13 +124,3 @@ pub enum ConnectionError {
     #[error("the server does not support QUIC version 1")]
     VersionMismatch,
 }
-
-/// A PROTOCOL_VIOLATION that names the type of `frame`.
-pub(crate) fn reject_frame(frame: &crate::wire::Frame<'_>, reason: &str) -> TransportError {
-    let frame_type = frame.frame_type();
-    let reason = format!("frame type {frame_type:#x} {reason}");
-    TransportError {
-        frame_type,
-        ..ErrorCode::PROTOCOL_VIOLATION.with_reason(reason)
-    }
-}

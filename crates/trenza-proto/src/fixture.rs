@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::config::MAX_ACK_DELAY;
 use crate::congestion::SentInfo;
 use crate::connection_id::IdCodec;
 use crate::context::EndpointContext;
@@ -9,11 +10,10 @@ use crate::control::{Control, ControlQueue};
 use crate::datagram::Datagrams;
 use crate::event_sink::EventSink;
 use crate::link::{Link, LinkId, Peer, ProbeRole};
-use crate::path::{IdTable, PATH_ID_COUNT, Path, PathManager, PathOwner, PathTable};
+use crate::packet_space::{SentFrame, SentPacket};
+use crate::path::{IdTable, PATH_ID_COUNT, Path, PathManager, PathOwner, PathTable, SendQueues};
 use crate::qlog::Trace;
-use crate::recovery::{
-    AckFrequency, Acknowledger, LossRecovery, MAX_ACK_DELAY, SendQueues, SentFrame, SentPacket,
-};
+use crate::recovery::{AckFrequency, Acknowledger, LossRecovery};
 use crate::scheduler::{Mirror, Redundancy, Scheduler};
 use crate::stall::StallDetector;
 use crate::stream::Streams;

@@ -100,3 +100,13 @@ pub struct DialId(pub(crate) u64);
 /// A node that a client connects to. Addresses that have proved to be one node have the same ID.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct GatewayId(pub(crate) std::num::NonZeroU32);
+
+/// A link's slot in its endpoint's table.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub(crate) struct LinkId(pub(crate) u32);
+
+impl LinkId {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}

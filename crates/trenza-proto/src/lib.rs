@@ -30,6 +30,7 @@ mod liveness;
 mod memory_budget;
 mod overload;
 mod packet;
+mod packet_space;
 mod path;
 #[cfg(feature = "pki")]
 pub mod pki;
@@ -42,8 +43,10 @@ mod recovery;
 pub mod resumable;
 mod route;
 mod scheduler;
+mod shared_counter;
 mod site;
 mod stall;
+mod stall_recovery;
 mod stats;
 mod stream;
 mod time;
@@ -53,13 +56,13 @@ pub mod tls;
 pub mod wire;
 
 pub use class::{Class, ClassSet};
-pub use config::{CongestionAlgorithm, TransportConfig};
+pub use config::{CongestionAlgorithm, InterfaceConfig, QlogSink, TransportConfig};
 pub use connection::ConnectionRef;
 pub use connection_id::{FilterInstruction, Steering};
 pub use datagram::SendDatagramError;
 pub use endpoint::{
-    ClassCapacity, ClientConfig, Endpoint, GatewayRecord, InterfaceConfig, InterfaceTraffic,
-    NodeUsage, ServerConfig, ServerLimits, SharedAddress, WorkerMessage,
+    ClassCapacity, ClientConfig, Endpoint, GatewayRecord, InterfaceTraffic, NodeUsage,
+    ServerConfig, ServerLimits, SharedAddress, WorkerMessage,
 };
 pub use error::{ConnectionError, ErrorCode, TransportError};
 pub use event::{ConnectionEvent, Event, PathEvent};
@@ -68,12 +71,10 @@ pub use identity::PeerIdentity;
 pub use ids::{
     ConnectionHandle, DialId, Direction, GatewayId, InterfaceId, PathId, Side, StreamId,
 };
-pub use link::LinkHealth;
 pub use overload::{InputQueue, InputSample};
-pub use qlog::QlogSink;
 pub use route::{Families, FourTuple, Transmit};
 pub use site::{InvalidSite, Site};
 pub use stall::compute_recovery_bound;
-pub use stats::{ConnectionStats, EndpointStats, LinkStats, PathStats, RealtimeStatus};
+pub use stats::{ConnectionStats, EndpointStats, LinkHealth, LinkStats, PathStats, RealtimeStatus};
 pub use stream::{ReadError, StreamEvent, WriteError};
 pub use time::Instant;

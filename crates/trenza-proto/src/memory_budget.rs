@@ -4,8 +4,8 @@
 //! connections add up to terabytes. Past a limit, a connection that buffers much leaves further
 //! data unacknowledged instead. Nothing is lost or closed, and small flows are not affected.
 
-use crate::endpoint::SharedCounter;
 use crate::link::Peer;
+use crate::shared_counter::SharedCounter;
 
 pub(crate) struct MemoryBudget {
     usage: SharedCounter,

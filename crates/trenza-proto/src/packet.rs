@@ -1,6 +1,6 @@
 //! A 1-RTT packet to which components add their frames.
 
-use crate::recovery::SentFrames;
+use crate::packet_space::SentFrames;
 use crate::wire::Writer;
 
 pub(crate) struct Packet<'a> {

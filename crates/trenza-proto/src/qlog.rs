@@ -2,7 +2,6 @@
 
 mod frames;
 
-use std::fmt;
 use std::io::{self, Write};
 
 use qlog::events::connectivity::{ConnectionClosed, ConnectionStarted};
@@ -15,18 +14,10 @@ use serde_json::{Value, json};
 
 use crate::context::EndpointContext;
 use crate::crypto::Level;
-use crate::handshake::Handshake;
 use crate::link::Link;
-use crate::{ConnectionEvent, FourTuple, Instant, PathEvent, PathId, Side};
+use crate::{ConnectionEvent, FourTuple, Instant, PathEvent, PathId, QlogSink, Side};
 
 const RECORD_SEPARATOR: u8 = 0x1e;
-
-/// Where the traces of an endpoint's connections go.
-pub trait QlogSink: fmt::Debug + Send + Sync {
-    /// Returns the output for a new connection, or `None` to leave it untraced. `file_name` has only
-    /// ASCII letters, digits, `-` and `.`. Each write is one record, and an error ends the trace.
-    fn create_trace(&self, file_name: &str) -> Option<Box<dyn Write + Send>>;
-}
 
 /// A packet number and its space.
 #[derive(Clone, Copy)]
@@ -42,10 +33,11 @@ struct Recorder {
 }
 
 impl Trace {
-    pub(crate) fn start(context: &EndpointContext, handshake: &Handshake) -> Self {
+    pub(crate) fn start(context: &EndpointContext, original_id: &[u8], route: FourTuple) -> Self {
         let recorder = context.config.qlog.as_deref();
-        let mut trace = Self(recorder.and_then(|sink| Recorder::create(sink, context, handshake)));
-        trace.record(context.now, || describe_start(handshake.route()));
+        let mut trace =
+            Self(recorder.and_then(|sink| Recorder::create(sink, context, original_id)));
+        trace.record(context.now, || describe_start(route));
         trace
     }
 
@@ -154,13 +146,13 @@ impl Recorder {
     fn create(
         sink: &dyn QlogSink,
         context: &EndpointContext,
-        handshake: &Handshake,
+        original_id: &[u8],
     ) -> Option<Box<Self>> {
         let (side_name, vantage_type) = match context.side {
             Side::Client => ("client", VantagePointType::Client),
             Side::Server => ("server", VantagePointType::Server),
         };
-        let id = qlog::HexSlice::new(&*handshake.ids().original_destination);
+        let id = qlog::HexSlice::new(original_id);
         let title = format!("{id}-{side_name}");
         let mut recorder = Box::new(Self {
             output: sink.create_trace(&format!("{title}.sqlog"))?,

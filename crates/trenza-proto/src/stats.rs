@@ -4,7 +4,7 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::{FourTuple, Instant, LinkHealth, PathId, PeerIdentity};
+use crate::{FourTuple, Instant, PathId, PeerIdentity};
 
 /// Totals since an endpoint was created. Byte counts are UDP payload, or stream payload where named so.
 #[derive(Clone, Copy, Debug, Default)]
@@ -157,4 +157,17 @@ pub struct PathStats {
     pub validated: bool,
     /// The link that carries it.
     pub link: LinkStats,
+}
+
+/// Whether the packets that this endpoint sends on a link are acknowledged.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum LinkHealth {
+    /// Nothing has been acknowledged yet.
+    Unproven,
+    /// No packet is overdue.
+    Healthy,
+    /// A packet is overdue and no later one was acknowledged. Other links are preferred.
+    Suspect,
+    /// Repeated probes went unanswered. The link carries only probes.
+    Failed,
 }

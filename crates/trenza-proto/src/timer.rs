@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use crate::Instant;
-use crate::link::LinkId;
+use crate::ids::LinkId;
 
 /// A timer that is already due when it is armed fires after this long, which rules out a busy loop.
 pub(crate) const MIN_TIMER_DELAY: Duration = Duration::from_micros(1);

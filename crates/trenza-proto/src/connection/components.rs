@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::Connection;
 use crate::context::EndpointContext;
 use crate::event_sink::EventSink;
-use crate::path::{PathManager, PathOwner, PathValidator};
-use crate::recovery::{Acknowledger, LossRecovery, SendQueues};
+use crate::path::{PathManager, PathOwner, PathValidator, SendQueues};
+use crate::recovery::{Acknowledger, LossRecovery};
 use crate::scheduler::Scheduler;
 
 /// A macro, because a method would borrow all fields of the connection.

@@ -6,7 +6,7 @@ use super::{AUXILIARY_FLAG, Connection, ConnectionRef};
 use crate::context::{EndpointContext, EndpointEvent};
 use crate::control::Control;
 use crate::packet::Packet;
-use crate::recovery::SentFrame;
+use crate::packet_space::SentFrame;
 use crate::scheduler::Ranking;
 use crate::wire::Frame;
 use crate::{Class, ConnectionEvent, PathId, Side};

@@ -5,8 +5,8 @@ use std::time::Duration;
 use super::Connection;
 use crate::context::EndpointContext;
 use crate::link::LinkId;
-use crate::recovery::{ReceivedAck, SentFrame, SentPacket};
-use crate::stall::is_awaited_control;
+use crate::packet_space::{SentFrame, SentPacket, is_awaited_control};
+use crate::path::ReceivedAck;
 use crate::wire::Ack;
 use crate::{FourTuple, Side, TransportError};
 

@@ -7,11 +7,10 @@ use super::memory::MEMORY_UNIT;
 use super::receive::Arrival;
 use super::{AUXILIARY_FLAG, Connection, UpdateScope};
 use crate::context::{EndpointContext, EndpointEvent};
-use crate::error::reject_frame;
 use crate::path::Path;
 use crate::scheduler::refresh_backup_mappings;
 use crate::stream::Accepted;
-use crate::wire::{Frame, StreamFrame};
+use crate::wire::{Frame, StreamFrame, reject_frame};
 use crate::{ConnectionError, ConnectionEvent, Side, StreamId, TransportError};
 
 impl Connection {

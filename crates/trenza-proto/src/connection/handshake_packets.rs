@@ -2,11 +2,11 @@
 
 use super::{Connection, Phase};
 use crate::context::EndpointContext;
-use crate::crypto::{Level, OpenError, TlsOutput};
-use crate::error::reject_frame;
+use crate::crypto::{Level, OpenError};
 use crate::handshake::reassemble_crypto;
 use crate::qlog::PacketId;
-use crate::wire::{ConnectionId, Frame, Frames};
+use crate::tls::TlsOutput;
+use crate::wire::{ConnectionId, Frame, Frames, reject_frame};
 use crate::{ConnectionError, ErrorCode, FourTuple, PathId, Side, TransportError};
 
 impl Connection {

@@ -41,7 +41,7 @@ pub(crate) use update::UpdateScope;
 
 use crate::context::EndpointContext;
 use crate::control::ControlQueue;
-use crate::crypto::{ApplicationKeys, TlsSession};
+use crate::crypto::ApplicationKeys;
 use crate::datagram::Datagrams;
 use crate::handshake::Handshake;
 use crate::liveness::Liveness;
@@ -51,6 +51,7 @@ use crate::recovery::AckFrequency;
 use crate::scheduler::{Mirror, Redundancy};
 use crate::stall::StallDetector;
 use crate::stream::{ReceiveBuffer, SendBuffer, Streams};
+use crate::tls::TlsSession;
 use crate::{
     Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionStats, Instant,
     PeerIdentity,
@@ -123,7 +124,11 @@ impl Connection {
             handle,
             registration: Registration::default(),
             phase: Phase::Handshaking,
-            trace: Trace::start(context, &handshake),
+            trace: Trace::start(
+                context,
+                &handshake.ids().original_destination,
+                handshake.route(),
+            ),
             handshake: Some(Box::new(handshake)),
             tls: Some(Box::new(tls)),
             keys: None,

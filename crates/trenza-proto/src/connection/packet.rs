@@ -1,12 +1,13 @@
 //! Framing, protecting and recording one 1-RTT packet.
 
 use super::Connection;
+use crate::config::MAX_ACK_DELAY;
 use crate::congestion::SentInfo;
 use crate::context::EndpointContext;
 use crate::crypto::{Level, TAG_LENGTH};
 use crate::packet::Packet;
+use crate::packet_space::{SentFrames, SentPacket};
 use crate::qlog::PacketId;
-use crate::recovery::{MAX_ACK_DELAY, SentFrames, SentPacket};
 use crate::wire::{Frame, write_short_header};
 
 /// Header protection needs 4 bytes (RFC 9001 section 5.4.2), and one more lets a stateless reset be

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use super::Connection;
+use crate::config::MAX_ACK_DELAY;
 use crate::context::EndpointContext;
 use crate::handshake::HandshakeIds;
 use crate::path::{AddressReporter, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
-use crate::recovery::{AckFrequency, MAX_ACK_DELAY, MIN_ACK_DELAY};
+use crate::recovery::{AckFrequency, MIN_ACK_DELAY};
 use crate::stream::Streams;
 use crate::wire::TransportParameters;
 use crate::{ErrorCode, Side, TransportError};

@@ -3,10 +3,9 @@
 use super::Connection;
 use crate::context::EndpointContext;
 use crate::packet::Packet;
-use crate::recovery::SentFrame;
-use crate::stall::{
-    HEADER_LENGTH, PROBE_PACKET_SIZE, ProbeTarget, ProbeTurn, StallRecovery, is_awaited_control,
-};
+use crate::packet_space::{SentFrame, is_awaited_control};
+use crate::stall::{HEADER_LENGTH, PROBE_PACKET_SIZE, ProbeTarget};
+use crate::stall_recovery::{ProbeTurn, StallRecovery};
 use crate::stream::SentStreamFrame;
 use crate::{ConnectionStats, Transmit};
 

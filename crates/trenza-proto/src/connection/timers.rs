@@ -5,8 +5,7 @@ use std::time::Duration;
 use super::{Connection, Phase};
 use crate::context::EndpointContext;
 use crate::control::Control;
-use crate::path::Path;
-use crate::recovery::LossDetector;
+use crate::path::{LossDetector, Path};
 use crate::{ConnectionError, Instant, Side};
 
 /// A client that has no confirmation of its handshake has abandoned it after this long.

@@ -54,7 +54,7 @@ struct PreviousKey {
 }
 
 impl ApplicationKeys {
-    pub(super) fn new(keys: Keys, mut secrets: Secrets) -> Self {
+    pub(crate) fn new(keys: Keys, mut secrets: Secrets) -> Self {
         Self {
             packets_until_update: compute_update_threshold(&*keys.local.packet),
             local_header: keys.local.header,

@@ -8,7 +8,7 @@ use crate::wire::{ConnectionId, HeaderLayout};
 use crate::{PathId, Side};
 
 /// The keys of the Initial or the Handshake level, for both directions.
-pub struct HandshakeKeys(pub(super) Keys);
+pub struct HandshakeKeys(pub(crate) Keys);
 
 impl HandshakeKeys {
     /// The Initial keys of `side` for the ID that the client addressed (RFC 9001 section 5.2).

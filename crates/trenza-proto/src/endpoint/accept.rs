@@ -9,8 +9,9 @@ use super::server::Server;
 use crate::connection::Connection;
 use crate::connection_id::LocalId;
 use crate::context::EndpointContext;
-use crate::crypto::{TlsSession, TokenStatus, write_retry};
+use crate::crypto::{TokenStatus, write_retry};
 use crate::handshake::{Handshake, HandshakeIds, write_initial_close};
+use crate::tls::TlsSession;
 use crate::wire::{ConnectionId, Header};
 use crate::{Class, ErrorCode, FourTuple, Instant, PathId, Side, TransportError};
 

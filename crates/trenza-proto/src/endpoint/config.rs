@@ -8,36 +8,7 @@ use rustls::pki_types::ServerName;
 
 use crate::tls::ServerTls;
 use crate::wire::TransportParameters;
-use crate::{ClassSet, Instant, Site, Steering, TransportConfig};
-
-/// What a client's interface may be used for.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub struct InterfaceConfig {
-    /// Used only when the other interfaces do not suffice.
-    pub backup: bool,
-    /// The classes that it carries, in both directions.
-    pub classes: ClassSet,
-    /// Orders the interfaces by price. `bulk` uses only the cheapest that work, `standard` and `video` add
-    /// dearer ones for a backlog, and `realtime` ignores it except among backups.
-    pub cost: u8,
-}
-
-impl InterfaceConfig {
-    /// Whether it is a regular interface for every class, at any cost.
-    pub(crate) fn is_unrestricted(self) -> bool {
-        !self.backup && self.classes == ClassSet::ALL
-    }
-}
-
-impl Default for InterfaceConfig {
-    fn default() -> Self {
-        Self {
-            backup: false,
-            classes: ClassSet::ALL,
-            cost: 0,
-        }
-    }
-}
+use crate::{Instant, InterfaceConfig, Site, Steering, TransportConfig};
 
 /// Settings of a client endpoint.
 #[derive(Clone)]

@@ -36,11 +36,10 @@ mod update;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-pub use config::{ClientConfig, InterfaceConfig, ServerConfig, ServerLimits};
+pub use config::{ClientConfig, ServerConfig, ServerLimits};
 pub use directory::{GatewayRecord, SharedAddress};
 pub use link_policy::ClassCapacity;
 pub use node_usage::NodeUsage;
-pub(crate) use node_usage::SharedCounter;
 pub use server::WorkerMessage;
 pub use traffic::InterfaceTraffic;
 

@@ -50,7 +50,7 @@ pub(super) struct Server {
     /// Unfinished handshakes. The address is part of the key, so a copy of an Initial packet from
     /// a forged source cannot capture the original's handshake.
     pub(super) handshakes: KeyedMap<(ConnectionId, SocketAddr), ConnectionHandle>,
-    pub(super) handshake_count: super::SharedCounter,
+    pub(super) handshake_count: crate::shared_counter::SharedCounter,
     identities: KeyedMap<CertificateDer<'static>, PeerId>,
     /// Handshake IDs of the connections that moved here.
     adopted: KeyedMap<ConnectionId, ConnectionHandle>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Handshake, MAX_TOKEN_LENGTH, reassemble_crypto};
 use crate::crypto::{HandshakeKeys, Level, OpenError, verify_retry};
-use crate::recovery::AckPolicy;
+use crate::packet_space::AckPolicy;
 use crate::wire::{Ack, ConnectionId};
 use crate::{ErrorCode, Instant, Side, TransportError};
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::write_crypto_frame;
 use crate::Instant;
 use crate::crypto::HandshakeKeys;
-use crate::recovery::ReceivedPackets;
+use crate::packet_space::ReceivedPackets;
 use crate::stream::{ReceiveBuffer, SendBuffer};
 use crate::wire::{Frame, Writer};
 

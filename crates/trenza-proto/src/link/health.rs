@@ -11,7 +11,8 @@ use probes::STALLED_PROBE_INTERVAL;
 pub(crate) use probes::{BACKUP_PROBE_INTERVAL, ProbeRole, RECOVERY_PROBE_INTERVAL};
 
 use crate::Instant;
-use crate::recovery::MAX_ACK_DELAY;
+use crate::LinkHealth;
+use crate::config::MAX_ACK_DELAY;
 
 /// A first packet that took longer has waited in a stalled queue, and does not measure the link.
 pub(crate) const MAX_FIRST_RTT: Duration = Duration::from_secs(2);
@@ -19,19 +20,6 @@ pub(crate) const MAX_FIRST_RTT: Duration = Duration::from_secs(2);
 const MAX_DRAIN_GAP: Duration = Duration::from_millis(450);
 /// A delay that falls by this much between two acknowledgments is a new route.
 const MIN_DELAY_FALL: Duration = Duration::from_secs(1);
-
-/// Whether the packets that this endpoint sends on a link are acknowledged.
-#[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub enum LinkHealth {
-    /// Nothing has been acknowledged yet.
-    Unproven,
-    /// No packet is overdue.
-    Healthy,
-    /// A packet is overdue and no later one was acknowledged. Other links are preferred.
-    Suspect,
-    /// Repeated probes went unanswered. The link carries only probes.
-    Failed,
-}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Health {

@@ -27,9 +27,10 @@ mod validation;
 
 use std::time::Duration;
 
+pub(crate) use crate::ids::LinkId;
+pub(crate) use crate::stats::LinkHealth;
 use challenge_pacer::ChallengePacer;
 use feedback::FeedbackTracker;
-pub use health::LinkHealth;
 pub(crate) use health::{
     ActivityMeter, BACKUP_PROBE_INTERVAL, Health, MAX_FIRST_RTT, ProbeRole, RECOVERY_PROBE_INTERVAL,
 };
@@ -42,7 +43,7 @@ pub(crate) use queue::SendQueue;
 pub(crate) use reachability::{ProbeNonce, REACHABILITY_PROBE_INTERVAL, Reachability};
 use rebinding::RebindingHistory;
 pub(crate) use reordering::Reordering;
-pub(crate) use table::{LinkId, Links, Membership};
+pub(crate) use table::{Links, Membership};
 use validation::LinkValidation;
 
 use crate::congestion::{Congestion, RttEstimator, SentInfo};

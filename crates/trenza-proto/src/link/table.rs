@@ -9,17 +9,9 @@ use tracing::debug;
 
 use super::peer::Peers;
 use super::{Health, Link, LinkHealth, MAX_FIRST_RTT, PeerId, RebindingHistory};
+use crate::ids::LinkId;
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::{ConnectionHandle, FourTuple, Instant, InterfaceId, LinkStats};
-
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub(crate) struct LinkId(u32);
-
-impl LinkId {
-    pub(crate) fn index(self) -> usize {
-        self.0 as usize
-    }
-}
 
 /// A path's entry in a link's member list. The link exists as long as it has one.
 #[derive(Clone, Copy, Debug)]

@@ -1,24 +1,32 @@
 //! One path of a connection: its packet number space, its address and its link.
 
+mod ack_delay;
 mod address_discovery;
 mod announcement;
 mod candidates;
 mod displacement;
 mod former_addresses;
 mod ids;
+mod loss_detector;
 mod manager;
+mod path_recovery;
 mod queueing;
 mod responsiveness;
+mod send_queues;
 mod table;
 mod validation;
 
 use std::time::Duration;
 
+pub(crate) use ack_delay::AckDelay;
 pub(crate) use address_discovery::AddressReporter;
 use announcement::Announcement;
 use ids::IdState;
 pub(crate) use ids::{IdTable, PATH_ID_COUNT, REMOTE_ID_LIMIT, RemoteId};
+pub(crate) use loss_detector::LossDetector;
 pub(crate) use manager::{PacketSource, PathManager, PathOwner, PathValidator, ValidationPacket};
+pub(crate) use path_recovery::{PathRecovery, ReceivedAck};
+pub(crate) use send_queues::SendQueues;
 pub(crate) use table::PathTable;
 pub(crate) use validation::AMPLIFICATION_FACTOR;
 use validation::{
@@ -27,7 +35,7 @@ use validation::{
 };
 
 use crate::link::{INITIAL_RTT, Link, LinkId, Links, Membership};
-use crate::recovery::{AckState, ReceivedPackets, SentPackets};
+use crate::packet_space::{AckState, ReceivedPackets, SentPackets};
 use crate::wire::ConnectionId;
 use crate::{ClassSet, FourTuple, Instant, InterfaceConfig, PathId};
 

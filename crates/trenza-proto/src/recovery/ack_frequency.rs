@@ -7,10 +7,12 @@
 
 use std::time::Duration;
 
-use super::{AckDelay, AckPolicy, MAX_ACK_DELAY};
+use crate::config::MAX_ACK_DELAY;
 use crate::context::EndpointContext;
 use crate::control::{Control, ControlQueue};
 use crate::link::{Link, LinkHealth, ProbeRole};
+use crate::packet_space::AckPolicy;
+use crate::path::AckDelay;
 use crate::wire::{Frame, TransportParameters};
 use crate::{ErrorCode, Side, TransportError};
 

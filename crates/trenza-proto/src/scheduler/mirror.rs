@@ -10,8 +10,8 @@ use super::{AGE_MARGIN, BackupDemand, BackupEstimate, Ranking, Scheduler};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkId, ProbeRole};
 use crate::packet::Packet;
+use crate::packet_space::SentFrame;
 use crate::path::{Path, PathTable};
-use crate::recovery::SentFrame;
 use crate::stream::SentStreamFrame;
 use crate::{Class, ConnectionStats, Instant, PathId, RealtimeStatus};
 

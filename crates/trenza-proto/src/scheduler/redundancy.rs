@@ -9,8 +9,8 @@ use super::{Choice, Ranking, Scheduler};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkHealth, LinkId, Links};
 use crate::packet::Packet;
+use crate::packet_space::SentFrame;
 use crate::rate_limit::RateLimit;
-use crate::recovery::SentFrame;
 use crate::stream::{Chunk, SentStreamFrame, WrittenChunk};
 use crate::{Class, ConnectionStats, Instant, PathId};
 

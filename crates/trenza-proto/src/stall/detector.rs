@@ -19,10 +19,10 @@ const REPEAT_PRECEDENCE: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct PendingProbe {
     pub(crate) target: ProbeTarget,
-    pub(super) path: PathId,
-    pub(super) stall_start: Instant,
-    pub(super) deadline: Instant,
-    pub(super) attempt: Attempt,
+    pub(crate) path: PathId,
+    pub(crate) stall_start: Instant,
+    pub(crate) deadline: Instant,
+    pub(crate) attempt: Attempt,
 }
 
 pub(crate) struct StallDetector {
@@ -72,24 +72,24 @@ impl StallDetector {
         self.control_wait_start = Instant::NEVER;
     }
 
-    pub(super) fn control_wait_start(&self) -> Instant {
+    pub(crate) fn control_wait_start(&self) -> Instant {
         self.control_wait_start
     }
 
-    pub(super) fn repeat_time(&self) -> Instant {
+    pub(crate) fn repeat_time(&self) -> Instant {
         self.repeat_time
     }
 
-    pub(super) fn has_stalled_targets(&self) -> bool {
+    pub(crate) fn has_stalled_targets(&self) -> bool {
         self.stalled_count > 0
     }
 
     /// Returns the previous count.
-    pub(super) fn replace_stalled_count(&mut self, count: u16) -> u16 {
+    pub(crate) fn replace_stalled_count(&mut self, count: u16) -> u16 {
         std::mem::replace(&mut self.stalled_count, count)
     }
 
-    pub(super) fn on_control_pending(&mut self, now: Instant, concerns_stream: bool) {
+    pub(crate) fn on_control_pending(&mut self, now: Instant, concerns_stream: bool) {
         let start = if concerns_stream {
             now
         } else {
@@ -98,33 +98,33 @@ impl StallDetector {
         self.control_wait_start = self.control_wait_start.min(start);
     }
 
-    pub(super) fn has_had_backlog(&self) -> bool {
+    pub(crate) fn has_had_backlog(&self) -> bool {
         self.backlog_start != Instant::NEVER
     }
 
-    pub(super) fn on_first_backlog(&mut self, now: Instant) {
+    pub(crate) fn on_first_backlog(&mut self, now: Instant) {
         self.backlog_start = now;
     }
 
     /// How long a stream's next bytes may stay unsent.
-    pub(super) fn get_unsent_timeout(&self, now: Instant) -> Duration {
+    pub(crate) fn get_unsent_timeout(&self, now: Instant) -> Duration {
         match self.has_had_backlog() {
             true => compute_unsent_timeout(now - self.backlog_start),
             false => STALL_TIMEOUT,
         }
     }
 
-    pub(super) fn schedule_scan(&mut self, time: Instant) {
+    pub(crate) fn schedule_scan(&mut self, time: Instant) {
         self.next_scan = self.next_scan.min(time.max(self.repeat_time));
     }
 
-    pub(super) fn cancel_scan(&mut self) {
+    pub(crate) fn cancel_scan(&mut self) {
         (self.next_scan, self.scan_interval_ms) = (Instant::NEVER, 0);
     }
 
     /// A scan has found that the oldest target has waited since `earliest`. No link takes another probe within
     /// `probe_spacing`, which is `None` if none works. A change of the links causes a scan at once.
-    pub(super) fn on_scanned(
+    pub(crate) fn on_scanned(
         &mut self,
         now: Instant,
         earliest: Instant,
@@ -138,13 +138,13 @@ impl StallDetector {
     }
 
     /// Arms the scan for a target that may have started to wait now.
-    pub(super) fn watch_targets(&mut self, now: Instant) {
+    pub(crate) fn watch_targets(&mut self, now: Instant) {
         let interval = Duration::from_millis(self.scan_interval_ms.into());
         self.schedule_scan(now + self.get_unsent_timeout(now).max(interval));
     }
 
     /// The further packets of one probe do not postpone its repetition.
-    pub(super) fn on_probe_sent(&mut self, now: Instant, repeat_time: Instant) {
+    pub(crate) fn on_probe_sent(&mut self, now: Instant, repeat_time: Instant) {
         if self.repeat_time <= now || repeat_time < self.repeat_time {
             self.repeat_time = repeat_time;
             self.next_scan = repeat_time;
@@ -152,7 +152,7 @@ impl StallDetector {
     }
 
     /// When the probe of a stall that began at `stall_start` is late, on a link with `rtt`.
-    pub(super) fn compute_deadline(
+    pub(crate) fn compute_deadline(
         &self,
         now: Instant,
         stall_start: Instant,
@@ -167,15 +167,15 @@ impl StallDetector {
     }
 
     /// The pending probes, earliest deadline first.
-    pub(super) fn list_pending(&self) -> impl Iterator<Item = &PendingProbe> {
+    pub(crate) fn list_pending(&self) -> impl Iterator<Item = &PendingProbe> {
         self.pending.iter()
     }
 
-    pub(super) fn find_pending(&self, path: PathId) -> Option<&PendingProbe> {
+    pub(crate) fn find_pending(&self, path: PathId) -> Option<&PendingProbe> {
         self.list_pending().find(|probe| probe.path == path)
     }
 
-    pub(super) fn insert_pending(&mut self, probe: PendingProbe) {
+    pub(crate) fn insert_pending(&mut self, probe: PendingProbe) {
         let index = self
             .pending
             .partition_point(|other| other.deadline <= probe.deadline);
@@ -190,7 +190,7 @@ impl StallDetector {
         Some(probe)
     }
 
-    pub(super) fn retain_pending(&mut self, predicate: impl FnMut(&PendingProbe) -> bool) {
+    pub(crate) fn retain_pending(&mut self, predicate: impl FnMut(&PendingProbe) -> bool) {
         self.pending.retain(predicate);
         self.release_memory();
     }

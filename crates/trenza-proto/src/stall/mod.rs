@@ -12,27 +12,24 @@
 //! | [`ProbeQueue`] | The connections that wait for one link, and that link's budget and window for probes |
 //! | [`RestartRateLimiter`] | Limits other data on a link that resumes with a backlog |
 //! | `policy` | Timeouts, deadlines and lengths, as pure functions |
-//! | [`StallRecovery`] | Applies the others to a connection's streams and paths; it has no state |
+//! | [`StallRecovery`](crate::stall_recovery::StallRecovery) | Applies the others to a connection's streams and paths; it has no state |
 //!
 //! `journal/stall-probes.md` has the measured gain of each rule.
 //!
 #![doc = include_str!("design.md")]
 
 mod detector;
-mod policy;
+pub(crate) mod policy;
 mod queue;
-mod recovery;
 mod restart_limiter;
 
-pub(crate) use detector::StallDetector;
+pub(crate) use detector::{PendingProbe, StallDetector};
 pub use policy::compute_recovery_bound;
 pub(crate) use policy::{HEADER_LENGTH, IP_OVERHEAD, PROBE_PACKET_SIZE};
 pub(crate) use queue::ProbeQueue;
-pub(crate) use recovery::{ProbeTurn, StallRecovery};
 pub(crate) use restart_limiter::RestartRateLimiter;
 
 use crate::StreamId;
-use crate::recovery::SentFrame;
 
 /// What a stall probe sends.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -43,19 +40,10 @@ pub(crate) enum ProbeTarget {
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-enum Attempt {
+pub(crate) enum Attempt {
     First,
     /// The target has made no progress since its latest probe.
     Repetition,
     /// The part of a forwarded datagram that did not fit into the previous packet.
     Remainder,
-}
-
-/// Whether `frame` is a control frame that the peer may wait for.
-pub(crate) fn is_awaited_control(frame: &SentFrame) -> bool {
-    match frame {
-        SentFrame::Stream(frame) => frame.is_awaited_control(),
-        SentFrame::Control(_) | SentFrame::Crypto { .. } => true,
-        SentFrame::Announcement(_) => false,
-    }
 }

@@ -6,29 +6,29 @@ use super::Attempt;
 use crate::stream::ProbeRange;
 
 /// How long a stream may make no progress while its next bytes are unsent.
-pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(250);
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const INITIAL_STALL_TIMEOUT: Duration = Duration::from_millis(20);
 /// After a stall this long, plus one RTT, a probe is late: it also resends bytes that are in flight.
-pub(super) const LATE_STALL: Duration = Duration::from_millis(400);
+pub(crate) const LATE_STALL: Duration = Duration::from_millis(400);
 /// The probes of this many streams fit into any queue. More streams stall only after an outage.
-pub(super) const FEW_STALLED_COUNT: usize = 12;
+pub(crate) const FEW_STALLED_COUNT: usize = 12;
 /// With more streams or connections waiting, the link is overloaded, and small packets only waste it.
-pub(super) const MAX_FLOW_COUNT: usize = 256;
+pub(crate) const MAX_FLOW_COUNT: usize = 256;
 /// Bytes per second with IP headers: seven eighths of 256 kbit/s, which any usable link carries.
-pub(super) const BASE_RATE: u64 = 28_000;
+pub(crate) const BASE_RATE: u64 = 28_000;
 /// Each stalled stream needs about four small packets a second, so `BASE_RATE` serves 75.
 const RATE_PER_STREAM: u64 = 370;
 pub(crate) const IP_OVERHEAD: u64 = 28;
 /// IP, UDP, packet and frame headers, and the authentication tag.
-pub(super) const PACKET_OVERHEAD: u64 = 72;
+pub(crate) const PACKET_OVERHEAD: u64 = 72;
 pub(crate) const PROBE_PACKET_SIZE: usize = 600;
 /// Stream bytes in the smallest probe. More would lengthen a round of 75 streams noticeably.
-pub(super) const MIN_LENGTH: u64 = 16;
+pub(crate) const MIN_LENGTH: u64 = 16;
 /// A stream often starts with a header of up to this length, which its reader needs whole.
 pub(crate) const HEADER_LENGTH: u64 = 128;
 /// A probe that delays no other carries this many bytes of a short backlog, so that the stream soon needs
 /// no more probes. At `MIN_LENGTH`, the probes of 75 streams would fill a slow link without end.
-pub(super) const BACKLOG_LENGTH: u64 = 500;
+pub(crate) const BACKLOG_LENGTH: u64 = 500;
 /// A reader may deliver nothing until a record, such as a forwarded datagram, is complete.
 const MAX_LENGTH: u64 = 1500;
 /// Stream data may lengthen one round of all stalled streams to this fraction of the recovery bound.
@@ -48,18 +48,18 @@ pub fn compute_recovery_bound(rtt: Duration) -> Duration {
 
 /// How long a stream's next bytes may stay unsent, `backlog_age` after the connection's first backlog.
 /// A new connection often replaces a failed one, so all its streams have been waiting already.
-pub(super) fn compute_unsent_timeout(backlog_age: Duration) -> Duration {
+pub(crate) fn compute_unsent_timeout(backlog_age: Duration) -> Duration {
     (backlog_age / 2).clamp(INITIAL_STALL_TIMEOUT, STALL_TIMEOUT)
 }
 
 /// On a long path the bound leaves time for a second round trip, which avoids needless probes.
-pub(super) fn compute_late_stall(rtt: Duration) -> Duration {
+pub(crate) fn compute_late_stall(rtt: Duration) -> Duration {
     rtt + LATE_STALL.max(rtt)
 }
 
 /// The stall after which a path with `rtt` carries a probe. It `is_spare` if it is a backup beside a
 /// working regular path.
-pub(super) fn compute_path_timeout(
+pub(crate) fn compute_path_timeout(
     is_in_flight: bool,
     is_spare: bool,
     rtt: Duration,
@@ -73,20 +73,20 @@ pub(super) fn compute_path_timeout(
 }
 
 /// Bytes per second for probes: `BASE_RATE`, or up to `link_rate` if `stalled_count` streams need more.
-pub(super) fn compute_budget(stalled_count: usize, link_rate: u64) -> u64 {
+pub(crate) fn compute_budget(stalled_count: usize, link_rate: u64) -> u64 {
     (stalled_count as u64 * RATE_PER_STREAM)
         .min(link_rate)
         .max(BASE_RATE)
 }
 
 /// The stream bytes that `budget` allows in one probe of each of `stalled_count` streams.
-pub(super) fn compute_share(budget: u64, rtt: Duration, stalled_count: usize) -> u64 {
+pub(crate) fn compute_share(budget: u64, rtt: Duration, stalled_count: usize) -> u64 {
     let round_ms = (compute_recovery_bound(rtt) / ROUND_DIVISOR).as_millis() as u64;
     (budget * round_ms / 1000 / stalled_count as u64).saturating_sub(PACKET_OVERHEAD)
 }
 
 /// Few streams repeat a probe before they can know of its loss, and many wait for its acknowledgment.
-pub(super) fn compute_repeat_interval(
+pub(crate) fn compute_repeat_interval(
     rtt: Duration,
     probe_timeout: Duration,
     stalled_count: usize,
@@ -98,7 +98,7 @@ pub(super) fn compute_repeat_interval(
 
 /// What a stream's reader needs before it can deliver anything.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(super) enum StreamContent {
+pub(crate) enum StreamContent {
     /// Messages of unknown length.
     Messages,
     /// Forwarded datagrams, which are delivered whole.
@@ -108,7 +108,7 @@ pub(super) enum StreamContent {
 }
 
 /// The part of a stream that one probe carries, given its `share` of the budget.
-pub(super) fn select_range(
+pub(crate) fn select_range(
     content: StreamContent,
     attempt: Attempt,
     share: u64,

@@ -53,7 +53,7 @@ pub(crate) struct ProbeQueue {
 }
 
 impl ProbeQueue {
-    pub(super) fn len(&self) -> usize {
+    pub(crate) fn len(&self) -> usize {
         self.requests.len()
     }
 
@@ -61,19 +61,19 @@ impl ProbeQueue {
         self.requests.is_empty()
     }
 
-    pub(super) fn has_backlog(&self) -> bool {
+    pub(crate) fn has_backlog(&self) -> bool {
         self.requests.len() > MAX_PROMPT_COUNT
     }
 
     /// Whether the budget serves every request before its deadline, with the shortest probes.
-    pub(super) fn has_slack(&self, now: Instant) -> bool {
+    pub(crate) fn has_slack(&self, now: Instant) -> bool {
         let interval = Duration::from_secs(PACKET_OVERHEAD + MIN_LENGTH) / self.budget() as u32;
         (self.requests.iter().zip(0..))
             .all(|(request, index)| now + index * interval < request.deadline)
     }
 
     /// The budget, in bytes per second with IP headers.
-    pub(super) fn budget(&self) -> u64 {
+    pub(crate) fn budget(&self) -> u64 {
         self.rate.map_or(BASE_RATE, u64::from)
     }
 
@@ -113,7 +113,7 @@ impl ProbeQueue {
     }
 
     /// Whether an acknowledgment bypasses the queue. Some do, so that the peer can measure the link.
-    pub(super) fn permit_prompt_ack(&mut self, now: Instant) -> bool {
+    pub(crate) fn permit_prompt_ack(&mut self, now: Instant) -> bool {
         let is_permitted = now - self.last_ack_time >= PROMPT_ACK_INTERVAL;
         if is_permitted {
             self.last_ack_time = now;
@@ -132,11 +132,11 @@ impl ProbeQueue {
         (spare_time.min(self.guaranteed_budget.available_time())).max(self.budget.available_time())
     }
 
-    pub(super) fn set_budget(&mut self, rate: u64) {
+    pub(crate) fn set_budget(&mut self, rate: u64) {
         self.rate = NonZeroU64::new(rate);
     }
 
-    pub(super) fn on_probe_sent(&mut self, now: Instant, length: usize) {
+    pub(crate) fn on_probe_sent(&mut self, now: Instant, length: usize) {
         let size = length as u64 + IP_OVERHEAD;
         self.last_probe_time = now;
         self.charge_budget(now, size);
@@ -147,11 +147,11 @@ impl ProbeQueue {
         self.flight_bytes += size as u32;
     }
 
-    pub(super) fn has_long_budget(&self, now: Instant) -> bool {
+    pub(crate) fn has_long_budget(&self, now: Instant) -> bool {
         self.long_budget.is_available(now)
     }
 
-    pub(super) fn on_long_probe_sent(&mut self, now: Instant, length: usize) {
+    pub(crate) fn on_long_probe_sent(&mut self, now: Instant, length: usize) {
         self.long_budget
             .spend(now, length as u64, self.budget() / LONG_BUDGET_DIVISOR);
     }

@@ -31,14 +31,14 @@ pub(crate) struct RestartRateLimiter {
 
 impl RestartRateLimiter {
     /// Starts at `rate` bytes per second, or keeps the present rate for longer.
-    pub(super) fn start_or_extend(&mut self, now: Instant, rate: u64) {
+    pub(crate) fn start_or_extend(&mut self, now: Instant, rate: u64) {
         let restart = self
             .restart
             .get_or_insert_with(|| Box::new(Restart::new(now, rate)));
         restart.end = now + RESTART_DURATION;
     }
 
-    pub(super) fn rate(&self) -> Option<u64> {
+    pub(crate) fn rate(&self) -> Option<u64> {
         self.restart.as_ref().map(|restart| restart.rate)
     }
 

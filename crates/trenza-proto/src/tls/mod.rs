@@ -3,6 +3,7 @@
 pub(crate) mod revocation;
 mod revocation_bundle;
 mod server;
+mod session;
 mod ticket_store;
 mod ticketer;
 mod verifier;
@@ -26,6 +27,8 @@ use cipher_tests::has_aes_instructions;
 pub use revocation::{encode_pem_sections, encode_revocation_lists, is_self_signed};
 pub use revocation_bundle::RevocationBundle;
 pub use server::ServerTls;
+#[doc(hidden)]
+pub use session::{TlsOutput, TlsSession};
 use ticket_store::TicketStore;
 use ticketer::Ticketer;
 #[cfg(feature = "pki")]

@@ -12,7 +12,7 @@ use super::{PeerRoles, PeerVerifier};
 /// The TLS settings of a server endpoint.
 #[derive(Debug)]
 pub struct ServerTls {
-    /// Used without [`TlsSession`](crate::crypto::TlsSession), this resumes the sessions of
+    /// Used without [`TlsSession`](crate::tls::TlsSession), this resumes the sessions of
     /// revoked and expired clients too: rustls does not verify the chain in a ticket.
     pub config: Arc<ServerConfig>,
     verifier: PeerVerifier,

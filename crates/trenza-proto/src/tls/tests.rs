@@ -6,8 +6,9 @@ use rustls::pki_types::UnixTime;
 use rustls::pki_types::pem::PemObject;
 
 use super::*;
-use crate::crypto::{ApplicationKeys, Level, TlsOutput, TlsSession};
+use crate::crypto::{ApplicationKeys, Level};
 use crate::pki::{Authority, PkiError, Role};
+use crate::tls::{TlsOutput, TlsSession};
 use crate::wire::TransportParameters;
 use crate::{ErrorCode, PeerIdentity, Side, TransportError};
 

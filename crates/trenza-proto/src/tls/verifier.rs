@@ -63,7 +63,7 @@ pub trait VerifierContext: TimeProvider {
     fn is_time_a_lower_bound(&self) -> bool;
 
     /// The earliest that the true time may be, if one clock behind the current time is wrong. A server's
-    /// certificate that was still valid then passes the verifier, and [`TlsSession`](crate::crypto::TlsSession)
+    /// certificate that was still valid then passes the verifier, and [`TlsSession`](crate::tls::TlsSession)
     /// accepts it if it is also valid at the time that the server states.
     fn get_earliest_time(&self) -> Option<UnixTime> {
         None

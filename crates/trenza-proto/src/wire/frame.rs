@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use super::PathPolicy;
 use super::frame_type::*;
 use super::{Ack, ConnectionId, ResetToken};
-use crate::{Direction, PathId, StreamId};
+use crate::{Direction, ErrorCode, PathId, StreamId, TransportError};
 
 /// A frame of RFC 9000 section 19 or of an extension. Fields are those of the specification.
 ///
@@ -235,4 +235,14 @@ impl StreamFrame<'_> {
 /// The type of a STREAM frame without a Length field (RFC 9000 section 19.8).
 pub(super) fn compose_stream_type(offset: u64, fin: bool) -> u64 {
     STREAM | (u64::from(offset != 0) * STREAM_OFFSET_BIT) | (u64::from(fin) * STREAM_FIN_BIT)
+}
+
+/// A PROTOCOL_VIOLATION that names the type of `frame`.
+pub(crate) fn reject_frame(frame: &Frame<'_>, reason: &str) -> TransportError {
+    let frame_type = frame.frame_type();
+    let reason = format!("frame type {frame_type:#x} {reason}");
+    TransportError {
+        frame_type,
+        ..ErrorCode::PROTOCOL_VIOLATION.with_reason(reason)
+    }
 }

@@ -18,6 +18,7 @@ mod writer;
 
 pub use ack::{Ack, AckRanges};
 pub use decode::Frames;
+pub(crate) use frame::reject_frame;
 pub use frame::{Frame, StreamFrame};
 pub use header::{
     Header, HeaderLayout, ParsedPacket, VERSION, expand_packet_number, find_short_destination,

@@ -8,12 +8,12 @@ use rand::RngExt;
 use super::{Attempt, Dial, PROGRESS_MARGIN, Purpose, STAGE_DELAY};
 use crate::connection::Connection;
 use crate::connection_id::LocalId;
-use crate::crypto::TlsSession;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::handshake_queue::get_initial_id_length;
 use crate::handshake::{Handshake, HandshakeIds};
 use crate::link::PeerId;
+use crate::tls::TlsSession;
 use crate::wire::ConnectionId;
 use crate::{
     Class, ConnectionError, ConnectionHandle, ErrorCode, Event, FourTuple, Instant, PathId,

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use super::{PacketSource, PathManager, ValidatedAddress};
 use crate::context::EndpointContext;
-use crate::error::reject_frame;
 use crate::path::{Candidate, RemoteId};
-use crate::wire::Frame;
+use crate::wire::{Frame, reject_frame};
 use crate::{ErrorCode, FourTuple, PathId, TransportError};
 
 /// A path that the peer abandoned is replaced after this long, so that a refusal causes no busy loop.

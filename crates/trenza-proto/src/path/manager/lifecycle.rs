@@ -11,8 +11,7 @@ use super::opening::BACKUP_OPENING_TIMEOUT;
 use super::{PacketSource, PathManager};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkId};
-use crate::path::{IdState, Path, PathState};
-use crate::recovery::PathRecovery;
+use crate::path::{IdState, Path, PathRecovery, PathState};
 use crate::{ClassSet, ConnectionEvent, FourTuple, InterfaceConfig, PathEvent, PathId, Side};
 
 /// PATH_ABANDON error codes (multipath section 4.2.1).

@@ -33,7 +33,7 @@ use crate::context::EndpointContext;
 use crate::control::ControlQueue;
 use crate::event_sink::EventSink;
 use crate::link::{INITIAL_RTT, Link, LinkId, PeerId, ProbeRole, compute_standard_timeout};
-use crate::recovery::SendQueues;
+use crate::path::SendQueues;
 use crate::stall::StallDetector;
 use crate::{ConnectionHandle, FourTuple};
 

@@ -1,12 +1,12 @@
-//! The deadline of each acknowledgment, and a server's [groups](crate::recovery::AckGroups) of them.
+//! The deadline of each acknowledgment, and a server's [groups](crate::packet_space::AckGroups) of them.
 
 use std::time::Duration;
 
 use super::Acknowledger;
+use crate::config::MAX_ACK_DELAY;
 use crate::context::EndpointContext;
 use crate::crypto::SHORT_PACKET_OVERHEAD;
 use crate::path::Path;
-use crate::recovery::MAX_ACK_DELAY;
 use crate::wire::Writer;
 use crate::{Class, Instant, PathId, Side};
 

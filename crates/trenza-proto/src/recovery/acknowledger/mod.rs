@@ -25,15 +25,6 @@ const ACK_PATH_RTT_TOLERANCE: Duration = Duration::from_millis(4);
 /// Holds a RECEIVE_TIME frame and any ACK frame of one range, so that both are in the same packet.
 const TIMED_ACK_LENGTH: usize = 48;
 
-/// How one path's pending acknowledgment is sent.
-#[derive(Default)]
-pub(crate) struct AckState {
-    /// An IMMEDIATE_ACK is answered on its own path, so that it measures a round trip of the link.
-    is_pinned: bool,
-    /// Server: the path is in its link's group of acknowledgments, which replaces its timer.
-    is_grouped: bool,
-}
-
 impl Path {
     /// Makes an acknowledgment due now, on this path itself.
     pub(crate) fn request_pinned_ack(&mut self, now: Instant) {

@@ -1,26 +1,13 @@
 //! Applies a received ACK frame. Between `start_ack` and `finish_ack`, the connection passes the frames
 //! of the acknowledged packets to the components that sent them.
 
-use std::time::Duration;
-
 use super::LossRecovery;
 use crate::context::EndpointContext;
 use crate::link::LinkId;
-use crate::recovery::SentPacket;
+use crate::packet_space::SentPacket;
+use crate::path::ReceivedAck;
 use crate::stream::SentStreamFrame;
-use crate::wire::Ack;
-use crate::{FourTuple, Instant, PathId};
-
-/// An ACK frame that has been validated against the packets sent on its path.
-pub(crate) struct ReceivedAck<'a> {
-    pub(crate) frame: &'a Ack<'a>,
-    /// The route on which the frame arrived.
-    pub(crate) source: FourTuple,
-    /// The decoded ACK Delay field.
-    pub(crate) delay: Duration,
-    /// From the preceding RECEIVE_TIME frame.
-    pub(crate) receive_time: Option<u32>,
-}
+use crate::{Instant, PathId};
 
 /// An ACK frame that has been applied in part.
 pub(crate) struct AckProgress {

@@ -9,12 +9,11 @@ mod reinjection;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use ack_frames::ReceivedAck;
-
-use super::{AckFrequency, LossDetector, PathRecovery, SendQueues, SentFrame};
+use super::AckFrequency;
 use crate::context::EndpointContext;
 use crate::link::{LinkHealth, LinkId};
-use crate::path::{Path, PathOwner, PathTable};
+use crate::packet_space::SentFrame;
+use crate::path::{LossDetector, Path, PathOwner, PathRecovery, PathTable, SendQueues};
 use crate::qlog::Trace;
 use crate::{Instant, Side};
 

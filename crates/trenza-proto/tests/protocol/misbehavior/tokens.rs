@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use trenza_proto::crypto::{TlsOutput, TlsSession, TokenKey, TokenStatus};
+use trenza_proto::crypto::{TokenKey, TokenStatus};
+use trenza_proto::tls::{TlsOutput, TlsSession};
 use trenza_proto::wire::{ConnectionId, Frame};
 use trenza_proto::{FourTuple, Side};
 

@@ -15,7 +15,8 @@ use std::time::Duration;
 use exchange::Account;
 use peer::Peer;
 pub use peer::{Received, build_id, build_token, encode_ack, encode_frames, seal_long_packet};
-use trenza_proto::crypto::{HandshakeKeys, TlsSession};
+use trenza_proto::crypto::HandshakeKeys;
+use trenza_proto::tls::TlsSession;
 use trenza_proto::wire::{ConnectionId, Frame, StreamFrame, TransportParameters};
 use trenza_proto::{
     Class, ConnectionError, ConnectionEvent, ConnectionHandle, ConnectionRef, Endpoint, ErrorCode,

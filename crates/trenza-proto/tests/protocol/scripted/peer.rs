@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use trenza_proto::crypto::{
-    ApplicationKeys, HandshakeKeys, Level, TAG_LENGTH, TlsOutput, TlsSession,
-};
+use trenza_proto::crypto::{ApplicationKeys, HandshakeKeys, Level, TAG_LENGTH};
+use trenza_proto::tls::{TlsOutput, TlsSession};
 use trenza_proto::wire::{
     ConnectionId, Frame, Frames, Header, ParsedPacket, ResetToken, Writer, write_long_header,
     write_short_header,

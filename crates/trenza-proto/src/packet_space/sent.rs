@@ -291,3 +291,12 @@ impl SentPackets {
         }
     }
 }
+
+/// Whether `frame` is a control frame that the peer may wait for.
+pub(crate) fn is_awaited_control(frame: &SentFrame) -> bool {
+    match frame {
+        SentFrame::Stream(frame) => frame.is_awaited_control(),
+        SentFrame::Control(_) | SentFrame::Crypto { .. } => true,
+        SentFrame::Announcement(_) => false,
+    }
+}

@@ -1,8 +1,8 @@
 //! Returns the frames of an overdue or lost packet to the components that sent them.
 
-use super::SentFrame;
 use crate::PathId;
 use crate::control::ControlQueue;
+use crate::packet_space::SentFrame;
 use crate::path::Path;
 use crate::stream::{SendBuffer, SentStreamFrame, Streams};
 

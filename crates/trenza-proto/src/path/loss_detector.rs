@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::{AckDelay, SentPacket};
+use super::AckDelay;
 use crate::Instant;
 use crate::link::{Link, LinkHealth, Links};
+use crate::packet_space::SentPacket;
 use crate::path::{Path, PathTable};
 
 /// RFC 9002 section 6.1.1.
@@ -102,9 +103,9 @@ impl LossDetector {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::config::MAX_ACK_DELAY;
     use crate::congestion::SentInfo;
     use crate::link::ProbeRole;
-    use crate::recovery::MAX_ACK_DELAY;
     use crate::{FourTuple, InterfaceId, PathId};
 
     const SENT_TIME: Instant = Instant::from_nanos(1_000_000_000);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::*;
 use crate::keyed_map::HashKey;
 use crate::link::{Peer, ProbeRole};
-use crate::recovery::AckPolicy;
+use crate::packet_space::AckPolicy;
 use crate::stall::policy::{FEW_STALLED_COUNT, HEADER_LENGTH, MIN_LENGTH, STALL_TIMEOUT};
 use crate::wire::{TransportParameters, Writer};
 use crate::{Direction, FourTuple, InterfaceId, PathId, Side, StreamId, TransportConfig};

@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use tracing::trace;
 
-use super::{LossDetector, ReceivedAck, SendQueues, SentFrames, SentPacket};
+use super::{LossDetector, SendQueues};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkHealth, LinkId};
+use crate::packet_space::{SentFrames, SentPacket};
 use crate::path::{Path, PathOwner};
 use crate::qlog::Trace;
-use crate::{Instant, Side};
+use crate::wire::Ack;
+use crate::{FourTuple, Instant, Side};
 
 /// A packet that is acknowledged later than this, plus the unloaded RTT, may have arrived long before.
 const MAX_ACK_LAG: Duration = Duration::from_millis(150);
@@ -50,7 +52,7 @@ impl<'a> PathRecovery<'a> {
     }
 
     /// Updates the link's health and RTT from the newest acknowledged packet. Returns whether that gave a sample.
-    pub(super) fn measure_link(
+    pub(crate) fn measure_link(
         &mut self,
         context: &mut EndpointContext,
         ack: &ReceivedAck<'_>,
@@ -116,7 +118,7 @@ impl<'a> PathRecovery<'a> {
     }
 
     /// Queues the frames of the lost packets again. Returns whether any packet was lost.
-    pub(super) fn declare_losses(
+    pub(crate) fn declare_losses(
         &mut self,
         context: &mut EndpointContext,
         detector: &LossDetector,
@@ -228,7 +230,7 @@ impl<'a> PathRecovery<'a> {
 
     /// Marks the oldest pending packet as overdue, and queues its frames again. Returns its send time,
     /// unless it is an MTU probe.
-    pub(super) fn mark_overdue_packet(
+    pub(crate) fn mark_overdue_packet(
         &mut self,
         context: &mut EndpointContext,
         queues: &mut SendQueues<'_>,
@@ -258,4 +260,15 @@ impl<'a> PathRecovery<'a> {
         });
         Some(sent_time)
     }
+}
+
+/// An ACK frame that has been validated against the packets sent on its path.
+pub(crate) struct ReceivedAck<'a> {
+    pub(crate) frame: &'a Ack<'a>,
+    /// The route on which the frame arrived.
+    pub(crate) source: FourTuple,
+    /// The decoded ACK Delay field.
+    pub(crate) delay: Duration,
+    /// From the preceding RECEIVE_TIME frame.
+    pub(crate) receive_time: Option<u32>,
 }

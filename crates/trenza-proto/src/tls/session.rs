@@ -7,22 +7,11 @@ use rustls::quic::{ClientConnection, Connection, KeyChange, ServerConnection, Sp
 use rustls::time_provider::TimeProvider;
 use rustls::{AlertDescription, ClientConfig, HandshakeKind};
 
-use super::{ApplicationKeys, HandshakeKeys};
+use super::ServerTls;
+use crate::crypto::{ApplicationKeys, HandshakeKeys, Level};
 use crate::identity::find_expiry;
-use crate::tls::ServerTls;
 use crate::wire::TransportParameters;
 use crate::{ErrorCode, Side, TransportError};
-
-/// An encryption level. There is no 0-RTT.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
-pub enum Level {
-    /// Initial packets.
-    Initial,
-    /// Handshake packets.
-    Handshake,
-    /// 1-RTT packets.
-    Application,
-}
 
 /// What TLS hands to the transport.
 #[expect(clippy::large_enum_variant, reason = "a handshake yields only a few")]

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::StallRecovery;
 use crate::link::{Link, LinkId};
 use crate::path::PathState;
-use crate::stall::detector::PendingProbe;
+use crate::stall::PendingProbe;
 use crate::stall::policy::{
     self, BACKLOG_LENGTH, BASE_RATE, FEW_STALLED_COUNT, HEADER_LENGTH, MIN_LENGTH, STALL_TIMEOUT,
     StreamContent,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::MAX_ACK_DELAY;
+use crate::config::MAX_ACK_DELAY;
 
 /// A packet of this size keeps `MAX_ACK_DELAY` when both ends have agreed on a longer delay.
 const MIN_PROMPT_SIZE: usize = 1000;

@@ -8,11 +8,10 @@ mod turn;
 
 pub(crate) use turn::ProbeTurn;
 
-use super::detector::PendingProbe;
-use super::policy::{MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall};
-use super::{Attempt, ProbeTarget, StallDetector};
 use crate::link::{Link, Links, PeerId};
 use crate::path::{Path, PathTable};
+use crate::stall::policy::{MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall};
+use crate::stall::{Attempt, PendingProbe, ProbeTarget, StallDetector};
 use crate::stream::Streams;
 use crate::{Class, ConnectionHandle, Instant};
 

@@ -3,13 +3,12 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::config::MAX_ACK_DELAY;
 use crate::link::RECOVERY_PROBE_INTERVAL;
 use crate::range_set::RangeSet;
 use crate::wire::Writer;
 use crate::{Instant, PathId};
 
-/// Our `max_ack_delay`, which is also what we ask of the peer.
-pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
 /// The default `ack_delay_exponent`.
 const ACK_DELAY_EXPONENT: u32 = 3;
 /// Each range is reported in this many ACK frames. A pure receiver gets no acknowledgment of its
@@ -301,4 +300,13 @@ impl ReceivedPackets {
             self.floor = range.end;
         }
     }
+}
+
+/// How one path's pending acknowledgment is sent.
+#[derive(Default)]
+pub(crate) struct AckState {
+    /// An IMMEDIATE_ACK is answered on its own path, so that it measures a round trip of the link.
+    pub(crate) is_pinned: bool,
+    /// Server: the path is in its link's group of acknowledgments, which replaces its timer.
+    pub(crate) is_grouped: bool,
 }
