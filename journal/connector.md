@@ -39,7 +39,7 @@ is there before the first program connects.
 
 ## Hedging and the permanent copy, through the programs
 
-Worst age toward the service over 12 runs ([the method](measurements-behind-the-guides.md#the-feeds-age-at-a-gateways-fault)):
+Worst age toward the service over 12 runs ([the method](results-of-earlier-releases.md#the-feeds-age-at-a-gateways-fault)):
 
 | Fault | Without a connector | Hedged | Permanent copy |
 | --- | --- | --- | --- |

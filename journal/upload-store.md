@@ -204,7 +204,7 @@ the damage test had been weakened to pass. Every large file is now read back. Fo
 of the gateway's CPU time for each MiB before, and 4.18, 4.24, 4.38 and 5.29 after. The table below predates this.
 
 The stream is now read on its worker, which wakes a store thread for each 128 KiB instead of each packet. The store's threads are
-`SCHED_BATCH` with nice 10. Alternating runs of the [measurements of uploads](measurements-behind-the-guides.md#uploads):
+`SCHED_BATCH` with nice 10. Alternating runs of the [measurements of uploads](results-of-earlier-releases.md#time-and-memory-of-uploads):
 
 | | Version 1 | Now |
 | --- | --- | --- |
