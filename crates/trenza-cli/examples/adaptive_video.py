@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Sends H.264 over RTP to an agent's UDP forward, at the rate that the agent's `/rate` allows.
 
-On Debian it needs python3-gst-1.0 and gstreamer1.0-plugins-{base,good,ugly}. See docs/scheduling.md.
+On Debian it needs python3-gst-1.0 and gstreamer1.0-plugins-{base,good,ugly}. See docs/vehicle.md.
 """
 
 import argparse

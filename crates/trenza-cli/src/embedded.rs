@@ -30,7 +30,7 @@ pub async fn is_running(state_directory: &Path) -> bool {
 }
 
 /// Begins one attempt to upload a file through the agent with `state_directory`. The caller writes
-/// the content to the result, and reads it with [`read_upload_reply`] (docs/forwarding.md).
+/// the content to the result, and reads it with [`read_upload_reply`].
 pub async fn open_upload(
     state_directory: &Path,
     name: String,

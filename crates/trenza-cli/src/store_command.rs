@@ -1,4 +1,4 @@
-//! `trenza store`: the operator's commands for a directory store (docs/stores.md).
+//! `trenza store`: the operator's commands for a directory store (docs/uploads.md).
 
 use std::io::{Write, stderr, stdout};
 use std::os::unix::fs::MetadataExt;

@@ -1,4 +1,7 @@
-//! What a gateway and a connector say to each other (docs/connector.md).
+//! What a gateway and a connector say to each other.
+//!
+//! They speak the same QUIC as vehicles, with their own certificate roles. One connection watches the connector,
+//! and each gateway worker dials its own for the vehicles' streams. Each stream begins with a [`GatewayRequest`].
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -1,4 +1,19 @@
-//! What the agent and the gateway say on a stream before its payload (docs/forwarding.md).
+//! What the agent and the gateway say on a stream before its payload.
+//!
+//! The ALPN protocol is `trenza/1`. The agent opens bidirectional streams, each of which begins with a
+//! [`Request`]: a 32-bit big-endian length, and then that much JSON. Unknown fields are ignored.
+//!
+//! | Request | What follows |
+//! | --- | --- |
+//! | `tcp` | The connection's bytes, in both directions |
+//! | `udp` | For each datagram, its 16-bit length, the 16-bit microseconds since the previous one, and its payload. Each direction numbers its datagrams from 0 |
+//! | `session`, `attach` | The format of resumable streams. Each UDP payload follows its 16-bit interval |
+//! | `upload` | The file's content, while the gateway sends [replies](crate::upload::Reply) |
+//! | `report` | The report, of at most 24 KiB. The gateway answers with one byte, which asks for heartbeats |
+//!
+//! A stream is refused by a reset with the code of a [`Refusal`]. Code 8 is no refusal: the sender's program
+//! has closed, so the receiver delivers its bytes before it resets the connection. An empty unidirectional
+//! stream from the gateway says that a service has a new connector, so its forward asks for a session again.
 
 mod control;
 

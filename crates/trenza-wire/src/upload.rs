@@ -1,4 +1,4 @@
-//! The messages of an upload stream (docs/uploads.md).
+//! The messages of an upload stream.
 
 use std::fmt::Display;
 

@@ -143,7 +143,7 @@ pub struct ServerConfig {
     ///
     /// It saves kernel time for each datagram. It is off because it needs the cargo feature `xdp`,
     /// privileges and a driver with XDP, and because the host's firewall no longer sees the traffic.
-    /// Turn it on where a gateway's cores limit its packet rate. See `docs/af-xdp.md`, and
+    /// Turn it on where a gateway's cores limit its packet rate. See `docs/deployment.md`, and
     /// `journal/af-xdp.md` for the measurements.
     pub xdp_interface: Option<String>,
     /// See [`ClientConfig::key_log`].

@@ -1,4 +1,15 @@
 //! qlog traces as files in one directory, within limits on their size and number.
+//!
+//! A file is named `<original destination connection ID>-client.sqlog` or `-server.sqlog`, so both sides' files pair up.
+//!
+//! | Event | Contents |
+//! | --- | --- |
+//! | `transport:packet_sent`, `transport:packet_received` | `path_id`, packet type, number, length and frames |
+//! | `recovery:packet_lost` | `path_id` and number of a 1-RTT packet |
+//! | `recovery:metrics_updated` | `path_id`, and the RTT, congestion window and bytes in flight of its link |
+//! | `trenza:path_opened`, `trenza:path_migrated`, `trenza:path_closed` | `path_id`, `interface` and `remote` |
+//! | `trenza:connection_stalled`, `trenza:connection_resumed`, `trenza:gateway_draining` | Nothing |
+//! | `connectivity:connection_started`, `connectivity:connection_closed` | The addresses, or the reason |
 
 use std::collections::HashSet;
 use std::fs::{self, File};

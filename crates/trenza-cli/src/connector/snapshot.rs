@@ -1,4 +1,4 @@
-//! The record that a connector passes to the program that replaces it (docs/deployment.md).
+//! The record that a connector passes to the program that replaces it (docs/upgrades.md).
 //!
 //! Invariant: a stream is restored together with its socket, or it is reset. A socket that no stream
 //! takes is closed with `SO_LINGER` at zero, so its service never sees a false clean end.

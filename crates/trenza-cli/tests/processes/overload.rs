@@ -1,5 +1,5 @@
 //! A feed's age while its worker is overloaded. With `--ignored --nocapture` these print the figures
-//! in docs/limits.md.
+//! in journal/results-of-earlier-releases.md.
 
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpStream};

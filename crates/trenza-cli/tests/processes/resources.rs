@@ -1,4 +1,5 @@
-//! Time, memory and CPU use. With `--ignored --nocapture` these print the figures in docs/.
+//! Time, memory and CPU use. With `--ignored --nocapture` these print the figures in
+//! journal/results-of-earlier-releases.md.
 
 use std::fs;
 use std::io::{Read, Write};

@@ -10,7 +10,7 @@ use super::flow::FlowChecker;
 use crate::plan::{Protocol, Route};
 use crate::time::{Period, SECOND, Time};
 
-/// `realtime` connections and UDP flows deliver through another connector within this time (docs/connector.md).
+/// `realtime` connections and UDP flows deliver through another connector within this time (docs/deployment.md).
 const FAILOVER_TARGET: Time = 3 * SECOND;
 
 impl FlowChecker<'_, '_, '_> {

@@ -2,6 +2,8 @@
 //!
 //! Invariant: it keeps nothing but its own TLS key in memory. Each request reads the directory under its lock,
 //! and is answered only once its record is durable, so commands in other processes and a kill at any time are safe.
+//!
+//! It takes only the public key from a request, so it does not check the channel binding of RFC 7030 section 3.5.
 
 use std::collections::HashMap;
 use std::convert::Infallible;

@@ -1,4 +1,4 @@
-//! What an accepting process passes to its successor (docs/connector.md).
+//! What an accepting process passes to its successor (docs/upgrades.md).
 //!
 //! Invariant: a record holds only what the peer or the application already relies on: offsets, the
 //! bytes that no other party has, and how the stream has ended. Attachments, RTTs and windows are not

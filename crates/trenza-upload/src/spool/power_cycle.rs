@@ -1,6 +1,9 @@
 //! Identifies the lifetime of a directory's page cache.
 //!
 //! Invariant: two IDs are equal only if they rule out a power loss between them.
+//!
+//! A power loss is ruled out while the boot and the disk's mount are the same. Where sysfs does not identify the
+//! disk, as for a container's overlay, that takes Linux 6.8 and the same mount namespace.
 
 use std::fs::{File, read_to_string};
 use std::os::unix::fs::MetadataExt;

@@ -3,6 +3,16 @@
 //!
 //! Invariant: a file keeps its name only if it was synced without a writer, and no power loss can have
 //! come between its writes and that sync.
+//!
+//! | After a possible power loss, the file was | It is saved under |
+//! | --- | --- |
+//! | Logged, there before the agent's first start, or on a tmpfs | Its name |
+//! | Still open, written again, just closed, or over 1 MiB and not yet read back | The marked name, even if its producer synced it |
+//! | Written while the agent was stopped | Its name if `sync-spool` logged it, and otherwise the marked name |
+//! | Logged, and then overwritten in place while the agent was stopped | The marked name, because its CRC-32 differs |
+//! | Not synced because of a disk error, copied to another disk, or on one whose log is lost | The marked name |
+//!
+//! A marked file keeps its mark if a producer renames it or writes to it.
 
 mod checksums;
 mod log_file;

@@ -1,5 +1,13 @@
 //! The time against which certificates are verified, on a host whose clock may be unset or wrong
 //! (journal/certificate-time.md).
+//!
+//! That time is never earlier than the start of the endpoint's own certificate, or than the latest time that a
+//! gateway has confirmed in a handshake. A later confirmation may lower it. While the system clock is ignored, a
+//! certificate that starts after the known time is accepted, and one that has expired by then is refused.
+//!
+//! One clock that is ahead locks no vehicle out: a gateway's certificate that seems expired is accepted if it is
+//! valid both at the time that its gateway states and by the vehicle's system clock. If that clock is outside the
+//! own certificate's validity, the gateway's time suffices after [`LOCKOUT_DURATION`] without a gateway.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};

@@ -2,6 +2,9 @@
 //!
 //! Invariant: no change of the clock loses a byte, and only a clock that is trusted starts a new month
 //! early. In doubt a byte counts against the limit.
+//!
+//! While the clock is unset, the latest month continues. After a step back, the bytes of later months count in the
+//! present one. A change of `billing_day` moves no recorded bytes.
 
 use std::time::{Duration, Instant};
 

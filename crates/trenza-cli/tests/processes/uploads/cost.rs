@@ -1,5 +1,5 @@
 //! What a fleet's uploads cost a gateway. With `--ignored --nocapture` these print the figures in
-//! docs/uploads.md.
+//! journal/results-of-earlier-releases.md.
 
 use std::io::{Read, Write};
 use std::time::{Duration, Instant};

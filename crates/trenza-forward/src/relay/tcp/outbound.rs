@@ -4,6 +4,13 @@
 //! has aborted them. A reset is an abort only if nothing else explains it. The reset of a
 //! response follows its last byte, however long that takes. Any other unexplained reset ends the
 //! direction within a bounded time of the peer's last answer.
+//!
+//! | How the program ends | What the other program gets |
+//! | --- | --- |
+//! | It resets its connection | A reset, and none of the bytes that have not left. After a client's shutdown, that can take 4 s |
+//! | It is a service on this host, and closes with unread input | Its bytes and then a reset, also through an outage |
+//! | Any other program that had been sent bytes resets within 1 s of its last byte | Its bytes and then a reset, unless the other relay does not answer for 3 s. Those of a client without a shutdown have 40 ms to leave |
+//! | It has closed, and its port is reused or the other writes | Every byte and the end of file, and a reset only after a write |
 
 #[cfg(test)]
 mod tests;

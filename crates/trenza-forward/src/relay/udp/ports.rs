@@ -7,6 +7,9 @@
 //! A flow uses an ephemeral port only if the disk has it or is syncing it, so that a reboot keeps the invariant.
 //! Without a disk, it takes one of the *unrecorded* ports, whose earlier owners nobody knows. Those
 //! accept no reply until their table has existed for the ownership time.
+//!
+//! A service on IPv4 loopback without `source_addresses` instead gets a random source address of 127.128.0.0/9 for
+//! the life of the process, so its replies still arrive.
 
 mod ownership;
 mod pool;

@@ -41,7 +41,12 @@ pub fn ensure_mounted(path: &Path) -> Result<()> {
 }
 
 /// Opens or creates the directory at a `path` of which this gateway has no record. A bare mount
-/// point looks like any new directory, so only the cases of docs/stores.md are accepted.
+/// point looks like any new directory, so only these are accepted:
+///
+/// - a directory that contains an empty `.trenza`;
+/// - the root of a mounted file system that has no directory but `lost+found` and hidden ones;
+/// - a new directory directly below the root of a file system other than `/`;
+/// - a new directory whose parent, unless it is `/`, holds the state directory.
 pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirectory> {
     let (existing_path, missing_path) = split_existing_path(path)?;
     let (existing_directory, table) = (RootDirectory::open(&existing_path)?, MountTable::read()?);

@@ -3,6 +3,10 @@
 //! An XDP program redirects the server's datagrams to the worker that holds their receive queue, which
 //! forwards those of other workers by connection ID. Whatever the fast path does not cover, in either
 //! direction, takes the UDP socket. `journal/af-xdp.md` has the measurements.
+//!
+//! The socket receives fragments, packets with IP options, extension headers or VLAN tags, frames above 1,792 bytes,
+//! and packets for addresses that were added after the start. It sends to unresolved next hops and over other
+//! interfaces. Routing rules that match on ports or marks do not apply to the fast path. Each queue locks 10 MiB.
 
 mod exchange;
 mod frame;

@@ -1,4 +1,7 @@
 //! The age of a forward's feed, across the waits before its streams and the failures between them.
+//!
+//! Beside its age, a feed is late while it is refused, after two successive connections are reset, and after a reset
+//! within [`INPUT_TIMEOUT`] of its last input until its program reconnects.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
