@@ -42,6 +42,22 @@ fn read_output(process: Child) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+fn parse_start_s(output: Output) -> u64 {
+    let text = String::from_utf8(output.stdout).unwrap();
+    text.trim().parse().unwrap()
+}
+
+fn sleep_until_unix_time(time_s: u64) {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(time_s);
+    std::thread::sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
+}
+
+/// The process ID of the gateway or connector whose records are in `run/name`.
+fn read_program_id(directory: &Path, name: &str) -> Pid {
+    let text = std::fs::read_to_string(directory.join("run").join(name).join("pid")).unwrap();
+    Pid::from_raw(text.parse().unwrap())
+}
+
 fn assert_error(output: &Output, expected: &str) {
     let message = String::from_utf8_lossy(&output.stderr);
     assert!(
@@ -78,16 +94,8 @@ fn operate_nodes(uses_programs: bool) -> String {
     if uses_programs {
         nodes += &format!(" --programs --connectors 127.0.0.5:{port}");
     }
-    let output = prepare_run(directory, SCENARIO, &nodes);
-    let start_s: u64 = String::from_utf8(output.stdout)
-        .unwrap()
-        .trim()
-        .parse()
-        .unwrap();
-    let sleep_until = |time_s| {
-        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s + time_s);
-        std::thread::sleep(time.duration_since(SystemTime::now()).unwrap_or_default());
-    };
+    let start_s = parse_start_s(prepare_run(directory, SCENARIO, &nodes));
+    let sleep_until = |time_s| sleep_until_unix_time(start_s + time_s);
     let spawn_process = |arguments: String| build_command(directory, &arguments).spawn().unwrap();
     let start_node = |index| {
         spawn_process(format!(
@@ -107,13 +115,10 @@ fn operate_nodes(uses_programs: bool) -> String {
     // A second later than scheduled.
     sleep_until(5);
     let process_id = match uses_programs {
-        true => std::fs::read_to_string(directory.join("run/node-0/pid"))
-            .unwrap()
-            .parse()
-            .unwrap(),
-        false => killed.id() as i32,
+        true => read_program_id(directory, "node-0"),
+        false => Pid::from_raw(killed.id() as i32),
     };
-    kill(Pid::from_raw(process_id), Signal::SIGKILL).unwrap();
+    kill(process_id, Signal::SIGKILL).unwrap();
     killed.wait().unwrap();
     sleep_until(9);
     let restarted = start_node(0);
@@ -148,6 +153,62 @@ fn operate_nodes(uses_programs: bool) -> String {
     assert!(String::from_utf8_lossy(&output.stdout).contains("FAIL promise false_saved_bytes"));
     assert!(!output.status.success());
     drain_log
+}
+
+#[test]
+fn operator_causes_the_crash_of_a_real_site() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let reservation = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let port = reservation.local_addr().unwrap().port();
+    let format_addresses = |hosts: [u8; 2]| hosts.map(|host| format!("127.0.0.{host}:{port}"));
+    let nodes = format_addresses([2, 3]).join(",");
+    let connectors = format_addresses([4, 5]).join(",");
+    let topology = format!("{nodes} --programs --real-sites --connectors {connectors}");
+    let start_s = parse_start_s(prepare_run(directory, &build_site_scenario(), &topology));
+    let spawn_process = |arguments: String| build_command(directory, &arguments).spawn().unwrap();
+    let [east, west] = [0, 1].map(|index| {
+        ["node --workers 1", "connector"]
+            .map(|step| spawn_process(format!("{step} --index {index}")))
+    });
+    let shares = [0, 1].map(|index| {
+        spawn_process(format!(
+            "fleet --index {index} --threads 1 --source-ip 127.0.0.1"
+        ))
+    });
+    // Two seconds later than scheduled, so the connections outlive the scheduled crash.
+    sleep_until_unix_time(start_s + 12);
+    for (mut process, name) in east.into_iter().zip(["node-0", "connector-0"]) {
+        kill(read_program_id(directory, name), Signal::SIGKILL).unwrap();
+        process.wait().unwrap();
+    }
+    for process in shares.into_iter().chain(west) {
+        read_output(process);
+    }
+
+    let output = run_command(directory, "check --report report.json");
+    let text = String::from_utf8_lossy(&output.stdout);
+    let silence_s: f64 = (text.split_once("Connector 0, outage at 10 s: silent from "))
+        .and_then(|(_, rest)| rest.split(' ').next()?.parse().ok())
+        .unwrap_or_else(|| panic!("{text}"));
+    assert!(silence_s > 10.5, "{text}");
+    for metric in ["unreported_crash_count", "unexpected_close_count"] {
+        assert!(text.contains(&format!("pass promise {metric}")), "{text}");
+    }
+    let gateway_directory = directory.join("run/programs/node-1");
+    let config = std::fs::read_to_string(gateway_directory.join("gateway.test.toml")).unwrap();
+    assert!(config.contains(&format!("127.0.0.4:{port}")), "{config}");
+}
+
+/// `site_faults.toml` with one gateway in each site, and no fault but a lasting crash of the first site.
+fn build_site_scenario() -> String {
+    let text = include_str!("../../../scenarios/programs/site_faults.toml");
+    let mut scenario: toml::Table = text.parse().unwrap();
+    scenario.extend(toml::toml! {
+        duration_s = 22
+        faults = [{ at_s = 10, kind = "site_crash", site = "east" }]
+    });
+    scenario.to_string()
 }
 
 #[test]

@@ -62,6 +62,8 @@ pub struct Plan {
     pub vehicles: Vec<VehiclePlan>,
     /// The backend.
     pub nodes: Vec<NodePlan>,
+    /// The downtimes that an operator caused, by connector index. They replace the scheduled ones.
+    pub observed_connector_downtimes: BTreeMap<usize, Vec<Period>>,
     /// Whether an operator or a `node_upgrade` may have drained nodes.
     pub has_operator: bool,
     /// The classes whose services are behind a connector, if the shipped programs carry the flows.
@@ -158,6 +160,7 @@ impl Plan {
                 ..duration - from_seconds(scenario.drain_s),
             vehicles: create_vehicles(&scenario, scale)?,
             nodes: Vec::new(),
+            observed_connector_downtimes: BTreeMap::new(),
             cells: BTreeMap::new(),
             window_boundaries: Vec::new(),
             flow_count: 0,

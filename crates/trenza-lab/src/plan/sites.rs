@@ -29,8 +29,10 @@ impl Plan {
     /// The schedule of the connector at `index`.
     pub fn plan_connector(&self, index: usize) -> NodePlan {
         let site = self.find_connector_site(index);
+        let observed = self.observed_connector_downtimes.get(&index).cloned();
         NodePlan {
-            downtimes: self.list_periods(None, |kind| is_site_crash(kind, site)),
+            downtimes: observed
+                .unwrap_or_else(|| self.list_periods(None, |kind| is_site_crash(kind, site))),
             pauses: Vec::new(),
             upgrades: Vec::new(),
         }

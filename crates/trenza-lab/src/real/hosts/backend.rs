@@ -86,7 +86,9 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
     let consumer = StoreConsumer::new(application, &store_directory, arguments.index)?;
     let mut peers = settings.node_addresses.clone();
     let mut connectors = settings.connector_addresses.clone();
-    relay_other_sites(application, index, &mut peers, &mut connectors)?;
+    if !settings.has_real_sites {
+        relay_other_sites(application, index, &mut peers, &mut connectors)?;
+    }
     let options = GatewayOptions {
         node_index: arguments.index,
         listen: arguments.listen.unwrap_or(settings.node_addresses[index]),
@@ -135,7 +137,7 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
     }
 }
 
-/// Runs a connector, and causes its scheduled crashes.
+/// Runs a connector, and causes its scheduled crashes unless the operator does.
 pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
     let (directory, index) = (&arguments.directory, usize::from(arguments.index));
     let (settings, plan) = directory.load_plan()?;
@@ -151,6 +153,8 @@ pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
         ServiceHost::Connector(arguments.index),
     )?;
     let installation = directory.create_installation(&settings, &format!("connector-{index}"))?;
+    let mut own_faults = application.plan.plan_connector(index);
+    own_faults.downtimes.retain(|_| !settings.has_real_sites);
     BackendProgram {
         application,
         node: installation.configure_connector(&application.plan, index, listen, &services)?,
@@ -164,11 +168,7 @@ pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
         locate_state: Box::new(move |_| installation.directory.join("state")),
         port: listen.port(),
         initial_program: None,
-        transitions: application
-            .plan
-            .plan_connector(index)
-            .list_transitions()
-            .into(),
+        transitions: own_faults.list_transitions().into(),
         upgrade_times: [].into(),
         drain_timeout_s: None,
         events_path,

@@ -31,7 +31,7 @@ pub struct CheckArguments {
     /// Writes the report to this file as JSON.
     #[arg(long)]
     report: Option<PathBuf>,
-    /// How far from its scheduled time a node_crash or node_pause may have started.
+    /// How far from its scheduled time a node_crash, node_pause or site_crash may have started.
     #[arg(long, default_value_t = 5)]
     fault_tolerance_s: u32,
 }
@@ -116,7 +116,7 @@ pub(super) fn merge_records(
                 .iter_mut()
                 .filter(|_| !settings.programs.is_enabled);
             align_outages(
-                index,
+                &format!("Node {index}"),
                 node.downtimes.iter_mut().chain(pauses),
                 &records.activity,
                 tolerance,
@@ -132,7 +132,13 @@ pub(super) fn merge_records(
     }
     let connector_count = settings.connector_addresses.len();
     for index in 0..connector_count {
-        add_backend(directory.locate_connector_records(index), &mut connectors)?;
+        let records = add_backend(directory.locate_connector_records(index), &mut connectors)?;
+        if let Some(tolerance) = fault_tolerance.filter(|_| settings.has_real_sites) {
+            let mut downtimes = plan.plan_connector(index).downtimes;
+            let name = format!("Connector {index}");
+            align_outages(&name, downtimes.iter_mut(), &records.activity, tolerance);
+            plan.observed_connector_downtimes.insert(index, downtimes);
+        }
     }
     for (name, samples) in [("Nodes' MiB", &gateways), ("Connectors' MiB", &connectors)] {
         let columns = samples.iter().step_by(interval_s);
@@ -217,7 +223,7 @@ fn add_share(
 
 /// Prints each outage, since the verdict depends on its times.
 fn align_outages<'a>(
-    index: usize,
+    name: &str,
     outages: impl Iterator<Item = &'a mut Period>,
     activity: &[Time],
     tolerance: Time,
@@ -235,7 +241,7 @@ fn align_outages<'a>(
                         to_seconds(period.end)
                     )
                 });
-        println!("Node {index}, outage at {scheduled_s} s: {description}");
+        println!("{name}, outage at {scheduled_s} s: {description}");
         *outage = observed.unwrap_or(outage.clone());
     }
 }

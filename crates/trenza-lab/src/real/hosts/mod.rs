@@ -73,6 +73,8 @@ struct Settings {
     programs: ProgramOptions,
     /// Whether all processes share one machine, so that the NATs can use its loopback addresses.
     is_local: bool,
+    /// Whether the hosts' own network connects the sites, and the operator causes the sites' faults.
+    has_real_sites: bool,
     authority_certificate_pem: String,
     authority_key_pem: String,
     ticket_secret: [u8; 32],

@@ -33,6 +33,10 @@ pub struct PrepareArguments {
     /// The directory of the files that uplink_trace names.
     #[arg(long)]
     trace_directory: Option<PathBuf>,
+    /// The hosts' own network connects the sites, so the lab emulates no site_rtt_ms. The operator
+    /// causes each site_partition and site_crash, for the connectors too.
+    #[arg(long, requires = "programs")]
+    real_sites: bool,
     #[command(flatten)]
     programs: ProgramOptions,
 }
@@ -69,8 +73,9 @@ pub fn prepare_run(arguments: PrepareArguments) -> Result<()> {
     let start_s = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64().ceil() as u64
         + u64::from(arguments.start_delay_s);
     let start = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s);
-    let settings =
+    let mut settings =
         (arguments.directory).create(&plan, topology, programs, trace_directory, start)?;
+    settings.has_real_sites = arguments.real_sites;
     arguments.directory.write_settings(&settings)?;
     println!("{start_s}");
     Ok(())
@@ -105,6 +110,7 @@ impl RunDirectory {
             share_count: topology.share_count.into(),
             programs: programs.clone(),
             is_local: false,
+            has_real_sites: false,
             authority_certificate_pem: authority.certificate_pem().to_owned(),
             authority_key_pem: authority.private_key_pem(),
             ticket_secret: rand::random(),
