@@ -19,6 +19,20 @@ methods to `Connection` from their own modules, so the public API is unchanged.
 It does not see a call of a method that another module has added to a type. It skips unit tests, which
 were the only cause of the lab's cycle.
 
+## The core's layers
+
+24 of `trenza-proto`'s 41 top-level modules formed one cycle, which looked like a redesign and was put off twice.
+A search for the order of modules with the fewest imports against it found only 22. They had three causes:
+
+| Cause | Change |
+|---|---|
+| Plain values stood in the module of their first user (`LinkHealth`, `LinkId`, `InterfaceConfig`, `QlogSink`) | Each moved below its users |
+| `recovery` held a path's records, one path's loss recovery, and logic across paths | `packet_space`, `path` and `recovery` |
+| `stall` held a link's probe queue, and logic that asks the scheduler | `stall` and `stall_recovery` |
+
+Moving the path manager above `recovery` would also have worked, but would have opened the private fields of `Path`
+to the whole crate. The packets of 150 random schedules have the same hashes before and after.
+
 ## Errors of uploads
 
 Downcasts through `anyhow` decided whether a file was retried, deleted or refused. An enum that implements
