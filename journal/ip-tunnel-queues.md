@@ -77,3 +77,17 @@ The second run also had a later build of the programs, and starting all 240 took
 
 In `site_faults.toml`, the connector is overdue after 0.29 to 0.31 s, and the vehicle changes after 0.57 to 0.65 s, since its probe must also find another gateway. The first read follows at up to 0.95 s,
 or 1.13 s on an overloaded host, against a bound of 1.09. Only each flow's last segment is repeated, so TCP must first repair the others. Repeating every unconfirmed `realtime` segment should save those round trips, and is not built.
+
+## A flow's first packet while only `realtime` passes
+
+A connector does not know a flow's class until the vehicle has sent a packet or a binding to it, and sent such flows on a shared `standard` stream.
+With every link at its monthly limit, or only a satellite link for `realtime`, an independent test saw each new feed hang if the backend replied through the other connector. Commands that the backend opens had the same fault.
+
+| Option | Why not |
+| --- | --- |
+| The vehicle sends each `realtime` binding to every connector | It misses flows that the backend opens |
+| The connector gets the vehicle's rules | It misses flows whose class comes from the DSCP of the vehicle's packets, and the rules could expire in an outage |
+| Every unbound packet travels as `realtime` | A stream of video or a scan would fill the metered link |
+| **One packet of each unbound flow travels as `realtime`, with backoff and at most four a second** | Chosen. A new feed connects in 0.09 to 0.13 s |
+
+Only the last was built. It lets up to four packets a second of other classes onto such a link during a scan, and about two a minute for one barred flow.

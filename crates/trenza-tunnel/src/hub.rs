@@ -4,6 +4,7 @@
 //! destination is in `routes` and outside `vehicle_networks`.
 
 mod addresses;
+mod introductions;
 mod peer;
 
 use std::collections::HashMap;

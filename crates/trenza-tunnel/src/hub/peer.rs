@@ -1,13 +1,14 @@
 //! A hub's streams from one vehicle.
 //!
 //! Invariant: a flow is sent on the stream that last carried one of its packets or its binding, and
-//! otherwise on a shared stream. Each stream remembers a bounded number of flows, so the flows of one
+//! otherwise on a shared stream (see [`Introductions`]). Each stream remembers a bounded number of flows, so the flows of one
 //! stream cannot displace those of another.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use trenza_proto::{Class, Instant};
 
+use super::introductions::Introductions;
 use crate::flow::{Direction, FlowKey, FlowKind};
 use crate::io::DatagramStream;
 use crate::packet::Packet;
@@ -30,6 +31,7 @@ pub(super) struct PeerStreams<S> {
     entries: BTreeMap<u64, Entry<S>>,
     next_number: u64,
     flows: HashMap<FlowKey, u64>,
+    introductions: Introductions,
     paths: [PathState; Class::ALL.len()],
 }
 
@@ -39,6 +41,7 @@ impl<S: DatagramStream> PeerStreams<S> {
             entries: BTreeMap::new(),
             next_number: 0,
             flows: HashMap::new(),
+            introductions: Introductions::new(),
             paths: Default::default(),
         }
     }
@@ -78,6 +81,7 @@ impl<S: DatagramStream> PeerStreams<S> {
         if self.flows.insert(flow, number) == Some(number) {
             return;
         }
+        self.introductions.remove_flow(&flow);
         entry.flows.retain(|other| *other != flow);
         entry.flows.push_back(flow);
         let limit = match entry.queue.is_dedicated {
@@ -92,7 +96,13 @@ impl<S: DatagramStream> PeerStreams<S> {
     /// Returns `packet` if the vehicle has no stream for it.
     pub fn send_packet<'a>(&mut self, now: Instant, packet: Packet<'a>) -> Option<Packet<'a>> {
         let flow = packet.get_flow(Direction::Downlink);
-        let number = (self.flows.get(&flow).copied()).or_else(|| self.find_default(flow.kind()));
+        let number = (self.flows.get(&flow).copied())
+            .or_else(|| {
+                let number = self.find_default(Class::Realtime, flow.kind())?;
+                (packet.count_segments() == 1 && self.introductions.try_introduce(now, flow))
+                    .then_some(number)
+            })
+            .or_else(|| self.find_default(Class::Standard, flow.kind()));
         let Some(entry) = number.and_then(|number| self.entries.get_mut(&number)) else {
             return Some(packet);
         };
@@ -129,9 +139,9 @@ impl<S: DatagramStream> PeerStreams<S> {
     }
 
     /// The newest shared stream, since older ones may belong to a process that has ended.
-    fn find_default(&self, kind: FlowKind) -> Option<u64> {
+    fn find_default(&self, class: Class, kind: FlowKind) -> Option<u64> {
         let is_default = |entry: &Entry<S>| {
-            entry.kind == kind && !entry.queue.is_dedicated && entry.queue.class == Class::Standard
+            entry.kind == kind && !entry.queue.is_dedicated && entry.queue.class == class
         };
         Some(*self.entries.iter().rfind(|(_, each)| is_default(each))?.0)
     }

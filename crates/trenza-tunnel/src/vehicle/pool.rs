@@ -53,6 +53,12 @@ impl<O> Context<O> {
         let mut rules = self.rules.iter();
         Some(rules.find(|rule| flow.matches(dscp, &rule.pattern))?.class)
     }
+
+    /// The most urgent class in use, which may be the only one that a link carries.
+    fn find_most_urgent_class(&self) -> Class {
+        let classes = self.rules.iter().map(|rule| rule.class);
+        classes.fold(Class::Standard, Class::min)
+    }
 }
 
 struct Entry<S> {
@@ -126,7 +132,7 @@ pub(super) struct Pool<O: StreamOpener> {
     groups: HashMap<Group, GroupStreams>,
     paths: [PathState; Class::ALL.len()],
     hasher: RandomState,
-    default_retry_time: Instant,
+    default_retry_times: [Instant; Class::ALL.len()],
 }
 
 impl<O: StreamOpener> Pool<O> {
@@ -138,7 +144,7 @@ impl<O: StreamOpener> Pool<O> {
             groups: HashMap::new(),
             paths: Default::default(),
             hasher: RandomState::new(),
-            default_retry_time: Instant::ZERO,
+            default_retry_times: [Instant::ZERO; Class::ALL.len()],
         }
     }
 
@@ -153,7 +159,8 @@ impl<O: StreamOpener> Pool<O> {
         context: &mut Context<O>,
         packet: Packet<'a>,
     ) -> Option<Packet<'a>> {
-        let number = self.select_stream(now, context, &packet, Direction::Uplink);
+        let dscp = packet.headers.dscp();
+        let number = self.select_stream(now, context, &packet, Direction::Uplink, dscp);
         let Some(entry) = number.and_then(|number| self.entries.get_mut(&number)) else {
             return Some(packet);
         };
@@ -170,12 +177,14 @@ impl<O: StreamOpener> Pool<O> {
     }
 
     /// Moves the flow of a `packet` that has arrived on the stream `arrival_number` to its own stream.
+    /// A new flow gets its class from `dscp`.
     pub fn record_inbound(
         &mut self,
         now: Instant,
         context: &mut Context<O>,
         arrival_number: u64,
         packet: &Packet,
+        dscp: u8,
     ) {
         if let Some(entry) = self.entries.get_mut(&arrival_number) {
             entry.use_time = now;
@@ -183,7 +192,8 @@ impl<O: StreamOpener> Pool<O> {
             entry.queue.update(now, path);
         }
         if !matches!(packet.headers.transport, Transport::IcmpError(_))
-            && let Some(number) = self.select_stream(now, context, packet, Direction::Downlink)
+            && let Some(number) =
+                self.select_stream(now, context, packet, Direction::Downlink, dscp)
             && number != arrival_number
             && let Some(entry) = self.entries.get_mut(&number)
             && (entry.announcement_time).is_none_or(|time| now - time >= RETRY_INTERVAL)
@@ -196,9 +206,7 @@ impl<O: StreamOpener> Pool<O> {
     }
 
     pub fn send_probe(&mut self, now: Instant, context: &mut Context<O>) {
-        // The most urgent class may be the only one that a link carries.
-        let classes = context.rules.iter().map(|rule| rule.class);
-        let class = classes.fold(Class::Standard, Class::min);
+        let class = context.find_most_urgent_class();
         if let Some(number) = self.open_shared(now, context, (class, FlowKind::Other), 0)
             && let Some(entry) = self.entries.get_mut(&number)
         {
@@ -219,6 +227,17 @@ impl<O: StreamOpener> Pool<O> {
                 !(Class::ALL.iter()).all(|class| self.has_dedicated_capacity((*class, flow.kind())))
             }
         }
+    }
+
+    /// The DSCP from which `flow` has its class.
+    pub fn find_dscp(&self, flow: &FlowKey) -> Option<u8> {
+        Some(
+            self.entries
+                .get(self.flows.get(flow)?)?
+                .owner
+                .as_ref()?
+                .dscp,
+        )
     }
 
     pub fn has_flows(&self) -> bool {
@@ -302,10 +321,11 @@ impl<O: StreamOpener> Pool<O> {
     /// Measures the queues, and ends idle flows and streams. Returns the RSTs that need another stream.
     pub fn handle_timeout(&mut self, now: Instant, context: &mut Context<O>) -> Vec<OwnedPacket> {
         let (mut idle_flows, mut idle_streams) = (Vec::new(), Vec::new());
+        let default_classes = [Class::Standard, context.find_most_urgent_class()];
         for (number, entry) in &mut self.entries {
             let class = entry.queue.class;
             entry.queue.update(now, &mut self.paths[class.index()]);
-            let is_default = class == Class::Standard
+            let is_default = default_classes.contains(&class)
                 && (self.groups.get(&(class, entry.kind)))
                     .is_some_and(|group| group.shared[0] == Some(*number));
             if entry.queue.held_bytes() > 0 {
@@ -344,13 +364,16 @@ impl<O: StreamOpener> Pool<O> {
 
     /// The hub sends the first packets of a flow on these.
     fn open_default_streams(&mut self, now: Instant, context: &mut Context<O>) {
-        if now >= self.default_retry_time {
-            let previous_count = self.entries.len();
-            for kind in FlowKind::ALL {
-                self.open_shared(now, context, (Class::Standard, kind), 0);
-            }
-            if self.entries.len() > previous_count {
-                self.default_retry_time = now + RETRY_INTERVAL;
+        for class in [Class::Standard, context.find_most_urgent_class()] {
+            // Each class has its own session, which may be ready later than the other's.
+            if now >= self.default_retry_times[class.index()] {
+                let previous_count = self.entries.len();
+                for kind in FlowKind::ALL {
+                    self.open_shared(now, context, (class, kind), 0);
+                }
+                if self.entries.len() > previous_count {
+                    self.default_retry_times[class.index()] = now + RETRY_INTERVAL;
+                }
             }
         }
     }
@@ -374,8 +397,9 @@ impl<O: StreamOpener> Pool<O> {
         context: &mut Context<O>,
         packet: &Packet,
         direction: Direction,
+        dscp: u8,
     ) -> Option<u64> {
-        let (flow, dscp) = (packet.get_flow(direction), packet.headers.dscp());
+        let flow = packet.get_flow(direction);
         let uplink_dscp = (direction == Direction::Uplink).then_some(dscp);
         let number = match self.find_owned(context, &flow, uplink_dscp) {
             Some(number) => number,

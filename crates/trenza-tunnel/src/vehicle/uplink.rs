@@ -166,10 +166,15 @@ impl<O: StreamOpener> Uplink<O> {
     }
 
     pub fn record_inbound(&mut self, now: Instant, key: StreamKey, packet: &Packet) {
-        self.repeats
-            .remove_flow(&packet.get_flow(Direction::Downlink));
+        let flow = packet.get_flow(Direction::Downlink);
+        self.repeats.remove_flow(&flow);
+        // A flow has the same class at every hub, although its replies need not be marked.
+        let dscp = (self.find_active_index())
+            .filter(|_| self.active_hub != Some(key.hub))
+            .and_then(|index| self.pools[index].find_dscp(&flow))
+            .unwrap_or(packet.headers.dscp());
         if let Some(pool) = self.pools.iter_mut().find(|pool| pool.hub == key.hub) {
-            pool.record_inbound(now, &mut self.context, key.number, packet);
+            pool.record_inbound(now, &mut self.context, key.number, packet, dscp);
         }
     }
 

@@ -76,6 +76,8 @@ pub struct Testbed {
     /// The stream and the class of each datagram that has been delivered.
     pub deliveries: Vec<(u64, Class)>,
     pub opened_count: usize,
+    /// Nothing of other streams arrives.
+    pub is_delivered: fn(HubId, Class) -> bool,
     streams: Vec<OpenStream>,
 }
 
@@ -99,6 +101,7 @@ impl Testbed {
             hub_device: Device::default(),
             deliveries: Vec::new(),
             opened_count: 0,
+            is_delivered: |_, _| true,
             streams: Vec::new(),
         }
     }
@@ -145,6 +148,9 @@ impl Testbed {
         self.update_streams();
         let mut has_delivered = false;
         for (index, side) in (0..self.streams.len()).flat_map(|index| [(index, 0), (index, 1)]) {
+            if !(self.is_delivered)(self.streams[index].key.hub, self.streams[index].class) {
+                continue;
+            }
             while let Some(buffer) = self.streams[index].buffers[side].upgrade()
                 && let Some(mut datagram) = { buffer.borrow_mut().datagrams.pop_front() }
             {
@@ -175,6 +181,9 @@ impl Testbed {
 
     fn update_streams(&mut self) {
         for (key, class, expiry, uplink) in std::mem::take(&mut self.vehicle.opener_mut().0) {
+            if !(self.is_delivered)(key.hub, class) {
+                continue;
+            }
             let sender = Sender::default();
             self.opened_count += 1;
             self.streams.push(OpenStream {

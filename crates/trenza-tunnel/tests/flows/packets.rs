@@ -39,6 +39,9 @@ pub fn list_hosts() -> [Hosts; 2] {
     ]
 }
 
+/// One for each kind of flow, in `Standard` and in `Realtime`.
+pub const DEFAULT_STREAM_COUNT: u64 = 4;
+
 pub fn build_vehicle_options() -> VehicleOptions {
     let build_rule = |port, class| Rule {
         pattern: FlowPattern {

@@ -7,7 +7,7 @@ use etherparse::{LaxNetSlice, LaxSlicedPacket, TransportSlice};
 use trenza_tunnel::IpNet;
 
 use crate::direct::Testbed;
-use crate::packets::{LISTED_PORT, build_claim, build_hub_options};
+use crate::packets::{DEFAULT_STREAM_COUNT, LISTED_PORT, build_claim, build_hub_options};
 
 /// Each `bool` is true for the direction from the vehicle.
 #[derive(Clone, Debug)]
@@ -44,7 +44,7 @@ pub fn run_steps(steps: impl IntoIterator<Item = Step>) {
     let stats = testbed.vehicle.get_stats();
     assert_eq!(
         (stats.flow_count, stats.stream_count, stats.queued_bytes),
-        (0, 2, 0)
+        (0, DEFAULT_STREAM_COUNT, 0)
     );
 }
 

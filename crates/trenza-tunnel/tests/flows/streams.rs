@@ -43,11 +43,68 @@ fn a_flow_has_one_stream_and_class_in_both_directions() {
 #[test]
 fn a_flow_from_the_backend_gets_its_own_stream_without_an_answer() {
     let testbed = &mut Testbed::new();
-    let packet = list_hosts()[0]
-        .downlink(LISTED_PORT, FEED_PORT)
-        .build_udp(b"audio");
-    assert_eq!(trace_packet(testbed, &packet, false).1, Class::Standard);
-    assert_eq!(trace_packet(testbed, &packet, false).1, Class::Realtime);
+    for (port, class) in [(FEED_PORT, Class::Realtime), (BULK_PORT, Class::Bulk)] {
+        let packet = list_hosts()[0]
+            .downlink(LISTED_PORT, port)
+            .build_udp(b"audio");
+        let first_stream = trace_packet(testbed, &packet, false);
+        let own_stream = trace_packet(testbed, &packet, false);
+        assert!(own_stream.1 == class && own_stream.0 != first_stream.0);
+    }
+}
+
+#[test]
+fn a_realtime_flow_from_the_backend_passes_while_no_other_class_does() {
+    let (testbed, ends) = (
+        &mut Testbed::new(),
+        list_hosts()[0].downlink(LISTED_PORT, FEED_PORT),
+    );
+    testbed.is_delivered = |_, class| class == Class::Realtime;
+    for packet in [ends.build_syn(), ends.build_udp(b"command")] {
+        for _ in 0..3 {
+            assert_eq!(trace_packet(testbed, &packet, false).1, Class::Realtime);
+        }
+    }
+}
+
+#[test]
+fn realtime_replies_pass_through_another_hub_while_no_other_class_does() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    testbed.vehicle.set_hubs(testbed.now, &[HubId(0), HubId(1)]);
+    testbed.advance(Duration::ZERO);
+    testbed.is_delivered = |hub, class| hub == HubId(1) && class == Class::Realtime;
+    // The second flow has its class only from the DSCP of the vehicle's packets.
+    for (port, dscp) in [(FEED_PORT, 0), (80, 46)] {
+        let ends = hosts.uplink(5000, port);
+        assert!(
+            testbed
+                .send_uplink(&set_traffic_class(ends.build_udp(b"sample"), dscp << 2))
+                .is_empty()
+        );
+        for _ in 0..3 {
+            let reply = ends.reverse().build_udp(b"reply");
+            assert_eq!(trace_packet(testbed, &reply, false).1, Class::Realtime);
+        }
+    }
+}
+
+#[test]
+fn few_packets_of_other_classes_use_a_link_that_carries_only_realtime() {
+    // One flow for ten minutes, and a scan with a new flow for each packet.
+    for (flow_count, expected_counts) in [(1, 10..=25), (30_000, 2000..=2416)] {
+        let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+        testbed.is_delivered = |_, class| class == Class::Realtime;
+        let mut delivered_count = 0;
+        for index in 0..30_000 {
+            let ends = hosts.downlink(LISTED_PORT, 20_000 + index % flow_count);
+            delivered_count += testbed.send_downlink(&ends.build_udp(b"video")).len();
+            testbed.now = testbed.now + Duration::from_millis(20);
+        }
+        assert!(
+            expected_counts.contains(&delivered_count),
+            "{delivered_count}"
+        );
+    }
 }
 
 #[test]
@@ -78,13 +135,20 @@ fn short_flows_reuse_streams_and_idle_streams_close() {
         trace_packet(testbed, &ends.reverse().build_udp(b"answer"), false);
         testbed.advance(Duration::from_millis(100));
     }
-    assert!(testbed.opened_count <= 2 + 11, "{}", testbed.opened_count);
+    assert!(
+        testbed.opened_count as u64 <= DEFAULT_STREAM_COUNT + 11,
+        "{}",
+        testbed.opened_count
+    );
     for _ in 0..40 {
         testbed.advance(Duration::from_secs(1));
         testbed.deliver();
     }
-    assert_eq!(testbed.vehicle.get_stats().stream_count, 2);
-    assert_eq!(testbed.hub.get_stats().stream_count, 2);
+    assert_eq!(
+        testbed.vehicle.get_stats().stream_count,
+        DEFAULT_STREAM_COUNT
+    );
+    assert_eq!(testbed.hub.get_stats().stream_count, DEFAULT_STREAM_COUNT);
 }
 
 #[test]
@@ -117,7 +181,9 @@ fn a_scan_of_100000_ports_displaces_no_flow_of_its_own_class() {
             testbed.deliver();
             assert_eq!(testbed.hub_device.take_packets().len(), 1000);
             testbed.advance(Duration::from_millis(100));
-            assert!(testbed.vehicle.get_stats().stream_count <= 2 * (256 + 8));
+            assert!(
+                testbed.vehicle.get_stats().stream_count <= DEFAULT_STREAM_COUNT + 2 * (256 + 7)
+            );
         }
     }
     for ((sample, answer), stream) in feeds.iter().zip(streams) {
@@ -143,7 +209,7 @@ fn flows_beyond_the_limit_share_streams_of_their_class_in_both_directions() {
             stream
         );
     }
-    assert_eq!(testbed.opened_count, 2 + 256 + 8);
+    assert_eq!(testbed.opened_count as u64, DEFAULT_STREAM_COUNT + 256 + 8);
 }
 
 #[test]

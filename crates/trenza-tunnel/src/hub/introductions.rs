@@ -1,0 +1,71 @@
+//! Selects the packets of unbound flows that a hub sends in the `Realtime` class.
+//!
+//! Only the vehicle knows a flow's class, and `Realtime` may be the only one that a link carries. So one packet
+//! *introduces* each flow in that class, and the vehicle answers with a binding. Invariant: whatever the backend
+//! sends, these packets stay within a fixed rate, and those of one flow become rarer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trenza_proto::Instant;
+
+use crate::flow::FlowKey;
+
+/// After a burst of [`BURST_COUNT`], introductions are this far apart, which bounds the cost of a port scan.
+const SPACING: Duration = Duration::from_millis(250);
+const BURST_COUNT: u32 = 16;
+/// An introduction or its answer can expire in an outage. The interval between repetitions doubles from this.
+const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(32);
+const MAX_FLOW_COUNT: usize = 128;
+
+struct Introduction {
+    flow: FlowKey,
+    time: Instant,
+    repeat_interval: Duration,
+}
+
+pub(super) struct Introductions {
+    /// Oldest first.
+    flows: VecDeque<Introduction>,
+    /// When the whole burst is available again.
+    refill_time: Instant,
+}
+
+impl Introductions {
+    pub fn new() -> Self {
+        Self {
+            flows: VecDeque::new(),
+            refill_time: Instant::ZERO,
+        }
+    }
+
+    /// Whether the present packet of the unbound `flow` is to introduce it.
+    pub fn try_introduce(&mut self, now: Instant, flow: FlowKey) -> bool {
+        if self.refill_time >= now + SPACING * BURST_COUNT {
+            return false;
+        }
+        let mut repeat_interval = MIN_REPEAT_INTERVAL;
+        if let Some(previous) = self.flows.iter().find(|each| each.flow == flow) {
+            if now < previous.time + previous.repeat_interval {
+                return false;
+            }
+            repeat_interval = MAX_REPEAT_INTERVAL.min(2 * previous.repeat_interval);
+        }
+        self.remove_flow(&flow);
+        if self.flows.len() == MAX_FLOW_COUNT {
+            self.flows.pop_front();
+        }
+        self.flows.push_back(Introduction {
+            flow,
+            time: now,
+            repeat_interval,
+        });
+        self.refill_time = self.refill_time.max(now) + SPACING;
+        true
+    }
+
+    pub fn remove_flow(&mut self, flow: &FlowKey) {
+        self.flows.retain(|each| each.flow != *flow);
+    }
+}
