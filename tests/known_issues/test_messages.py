@@ -9,6 +9,11 @@ ENTRIES = [
     create_regression("messages.check_large_message_at_gateway_stop"),
     create_regression("messages.check_large_message_at_connector_stop"),
     create_regression("messages.check_unsent_messages_at_gateway_stop"),
+    create_regression("messages.check_acknowledged_message_at_gateway_stop"),
+    create_regression("messages.check_acknowledged_message_at_close_of_gateway"),
+    create_regression("messages.check_message_at_stop_of_third_gateway"),
+    create_regression("messages.check_message_for_unreachable_gateway"),
+    create_regression("messages.check_message_at_crash_of_whole_backend"),
 ]
 # fmt: on
 

@@ -17,6 +17,7 @@ use futures_util::future::BoxFuture;
 use tokio::net::UnixStream;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, watch};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::{CredentialSource, Credentials, Endpoint, PeerIdentity, PeerRoles, ServerConfig};
@@ -26,7 +27,7 @@ use trenza_wire::status::{CredentialStatus, EventList, GatewayStatus, ServiceSta
 use trenza_wire::upload::Manifest;
 
 use self::closed_connections::ClosedConnections;
-use self::connectors::{ConnectorServices, DialSettings};
+use self::connectors::{ConnectorServices, DialSettings, InstanceHistory};
 use self::fleet::{Cluster, Fleet};
 use crate::certificates::Relay;
 use crate::check::monitor_credentials;
@@ -43,9 +44,11 @@ const BACKGROUND_THREAD_COUNT: usize = 4;
 const TASK_DROP_TIMEOUT: Duration = Duration::from_millis(500);
 /// The last part of a drain, in which the streams that were opened just before it can finish.
 const STOPPING_DURATION: Duration = Duration::from_secs(2);
+const STOP_REASON: &str = "the gateway is stopping";
 
 /// What all connections of a node share.
 struct Node {
+    id: u16,
     services: Arc<Services>,
     connector_services: ConnectorServices,
     fleet: Arc<Fleet>,
@@ -61,6 +64,8 @@ struct Node {
     flows: TaskTracker,
     /// Becomes true in the last phase of a drain.
     is_stopping: watch::Sender<bool>,
+    /// Cancelled after that phase. Each task with a token of `connections` then ends at once.
+    stop: CancellationToken,
 }
 
 struct Gateway {
@@ -122,6 +127,7 @@ async fn serve(
     );
     let certificates = Relay::new(config.certificate_server.clone());
     let node = Arc::new(Node {
+        id: config.node_id,
         certificates: Arc::clone(&certificates),
         services: Arc::clone(&services),
         connector_services: ConnectorServices::new(
@@ -133,6 +139,7 @@ async fn serve(
                 expiring_peers,
                 revocations: certificates.watch_lists(),
                 notices: Arc::clone(&services.notices),
+                history: InstanceHistory::open(&config.state_directory),
             },
             &server_config.limits,
         ),
@@ -154,6 +161,7 @@ async fn serve(
         connections: TaskTracker::new(),
         flows: TaskTracker::new(),
         is_stopping: watch::Sender::default(),
+        stop: CancellationToken::new(),
     });
     node.replace_services(&config);
     let handler_node = Arc::clone(&node);
@@ -204,8 +212,8 @@ async fn serve(
     }
     let connection_count = gateway.node.connections.len();
     info!(connection_count, "gateway stopping");
-    let endpoint = &gateway.endpoint;
-    endpoint.shutdown(0, "the gateway is stopping").await;
+    gateway.node.close_connections().await;
+    gateway.endpoint.shutdown(0, STOP_REASON).await;
     tokio::join!(
         fleet.save_table(),
         gateway.node.uploads.flush_store(),
@@ -258,6 +266,14 @@ fn build_server_config(config: &GatewayConfig, key_log: bool) -> Result<ServerCo
 }
 
 impl Node {
+    /// Lets each connection choose the code of its close.
+    async fn close_connections(&self) {
+        self.is_stopping.send_replace(true);
+        self.stop.cancel();
+        self.connections.close();
+        self.connections.wait().await;
+    }
+
     fn replace_services(&self, config: &GatewayConfig) {
         let (mut direct, mut behind_connectors) = (Vec::new(), Vec::new());
         let tunnel = config

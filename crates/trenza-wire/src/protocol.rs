@@ -46,6 +46,10 @@ pub fn is_agent_stop(error: &trenza::ConnectionError) -> bool {
     matches!(error, trenza::ConnectionError::PeerApplication { reason, .. } if reason == AGENT_STOP_REASON)
 }
 
+/// The code with which a stopping gateway closes a connection whose record may prove one of the streams
+/// that it has received undelivered. Otherwise the code is 0.
+pub const CLOSE_CODE_UNDELIVERED: u64 = 1;
+
 /// How long a new stream waits for the peer to allow it.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -86,11 +90,17 @@ pub enum Request {
         instance: InstanceId,
         stream: ResumableId,
     },
-    /// Gives the connection a random name, which outlasts the gateway's process.
+    /// Gives the connection a random name, which outlasts the gateway's process. The answer is an
+    /// [`Identification`].
     Identify { token: u64 },
-    /// Asks about a stream of the closed connection `token`. The answer is [`Refusal::ServiceNotConnected`]
-    /// if it never arrived or was refused, and [`Refusal::ServiceUnreachable`] otherwise.
-    DirectOutcome { token: u64, stream: u64 },
+    /// Closes the connection `token`, and asks about one of its streams. The answer is
+    /// [`Refusal::ServiceNotConnected`] if no service has got a byte of it, and
+    /// [`Refusal::ServiceUnreachable`] if one may have, or if the node `node_id` has lost the record.
+    DirectOutcome {
+        token: u64,
+        stream: u64,
+        node_id: Option<u16>,
+    },
     /// The stream is a [`ControlStream`]. Forwards that share a connection each open their own.
     Control { class: ClassName },
     /// The stream carries one file.
@@ -143,6 +153,12 @@ impl Request {
             }
         )
     }
+}
+
+/// The answer to [`Request::Identify`].
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
+pub struct Identification {
+    pub node_id: u16,
 }
 
 /// The parameters of [`Request::Udp`].
@@ -208,6 +224,10 @@ pub enum Refusal {
     ServiceNotConnected = 9,
     #[error("the connector has stopped before the service got a byte")]
     ConnectorStopped = 10,
+    #[error("the gateway has no record of the connection, which another node may have")]
+    UnknownConnection = 11,
+    #[error("the gateway still serves the stream")]
+    OutcomePending = 12,
     #[error("the connector that had the stream has ended")]
     ConnectorGone = CODE_PEER_GONE,
     #[error("the gateway cannot reach the connector")]

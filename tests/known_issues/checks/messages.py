@@ -7,7 +7,15 @@ import time
 
 from flows import start_flows, start_thread, wait_until
 from relay import Link
-from testbed import Daemon, Service, Testbed, require_condition
+from testbed import (
+    SERVICE_HOST,
+    Daemon,
+    Service,
+    Testbed,
+    drop_packets,
+    require_condition,
+    run_shell,
+)
 
 RECORDS, FEED = Service(7000), Service(7001, "realtime")
 
@@ -111,3 +119,126 @@ def check_unsent_messages_at_gateway_stop(has_trigger: bool) -> None:
     assert wait_until(lambda: len(connections) >= message_count, 25), (
         f"the service got {len(connections)} of {message_count} connections"
     )
+
+
+def serve_messages(testbed: Testbed, service: Service = RECORDS) -> list[bytes]:
+    """Returns the list of the messages that `service` gets."""
+    messages = []
+    start_thread(receive_messages, testbed.listeners[service], messages)
+    return messages
+
+
+def assert_delivery(agent: Daemon, received: list, expected: list) -> None:
+    wait_until(lambda: len(received) >= len(expected), 45)
+    wait_until(lambda: get_forward_status(agent)["active_count"] == 0, 5)
+    dropped_count = get_forward_status(agent)["dropped_message_count"]
+    assert (sorted(received), dropped_count) == (sorted(expected), 0), (
+        f"{len(received)} of {len(expected)} messages have arrived, and {dropped_count} are counted as dropped"
+    )
+
+
+def wait_for_failover(testbed: Testbed, gateway: Daemon) -> None:
+    require_condition(lambda: testbed.find_gateway(RECORDS) is not gateway, "failover")
+
+
+def check_acknowledged_message_at_gateway_stop(has_trigger: bool) -> None:
+    """A message that waits at a gateway arrives, although that stops in an outage and returns after the vehicle."""
+    testbed, link = Testbed([RECORDS], gateway_count=2, drain_timeout_s=1), Link(40)
+    agent = testbed.start_agent([link])
+    gateway, received = testbed.find_gateway(RECORDS), serve_messages(testbed)
+    drop_packets(f"ip daddr {SERVICE_HOST}")
+    send_message(b"message")
+    time.sleep(1)
+    link.is_blocked = True
+    if has_trigger:
+        gateway.stop_process(signal.SIGTERM)
+    run_shell("nft flush ruleset")
+    link.is_blocked = False
+    if has_trigger:
+        wait_for_failover(testbed, gateway)
+        gateway.start_process()
+    assert_delivery(agent, received, [b"message"])
+
+
+def check_acknowledged_message_at_close_of_gateway(has_trigger: bool) -> None:
+    """Likewise if the vehicle gets the gateway's close, but not the refusal before it."""
+    testbed = Testbed([RECORDS], drain_timeout_s=0)
+    agent, gateway = testbed.start_agent([Link(40)]), testbed.gateways[0]
+    drop_packets(f"ip daddr {SERVICE_HOST}")
+    send_message(b"message")
+    time.sleep(1)
+    if has_trigger:
+        gateway.stop_process(signal.SIGTERM)
+        gateway.start_process()
+    run_shell("nft flush ruleset")
+    assert_delivery(agent, serve_messages(testbed), [b"message"])
+
+
+def check_message_at_stop_of_third_gateway(has_trigger: bool) -> None:
+    """The agent finds a record at a gateway that is neither its primary nor the next best."""
+    testbed, link = Testbed([RECORDS], gateway_count=3, drain_timeout_s=1), Link(40)
+    agent, received = testbed.start_agent([link]), serve_messages(testbed)
+    *others, gateway = testbed.rank_gateways()
+    for other in others:
+        other.stop_process(signal.SIGTERM)
+    require_condition(lambda: testbed.find_gateway(RECORDS) is gateway, "failover")
+    time.sleep(1)
+    link.is_blocked = True
+    send_message(b"message")
+    for other in others:
+        other.start_process()
+    if has_trigger:
+        gateway.stop_process(signal.SIGTERM)
+    link.is_blocked = False
+    if has_trigger:
+        wait_for_failover(testbed, gateway)
+        # After this time, the other two gateways are no longer dialed last.
+        time.sleep(6)
+        gateway.start_process()
+    assert_delivery(agent, received, [b"message"])
+
+
+def check_message_for_unreachable_gateway(has_trigger: bool) -> None:
+    """A gateway gives the proof for a connection that only the agent has closed."""
+    testbed, link = Testbed([RECORDS], gateway_count=2), Link(40)
+    agent, received = testbed.start_agent([link]), serve_messages(testbed)
+    gateway = testbed.find_gateway(RECORDS)
+    time.sleep(1)
+    link.blocked_gateways = {gateway.index} if has_trigger else set()
+    send_message(b"message")
+    if has_trigger:
+        wait_for_failover(testbed, gateway)
+        # The agent stops repeating its close.
+        time.sleep(5)
+    link.blocked_gateways = set()
+    assert_delivery(agent, received, [b"message"])
+
+
+def check_message_at_crash_of_whole_backend(has_trigger: bool) -> None:
+    """Restarted gateways know that a connector has restarted, so its feed is reset and its message is counted."""
+    services = [Service(each.port, "realtime", True) for each in (RECORDS, FEED)]
+    testbed, link = Testbed(services, gateway_count=2, connector_count=2), Link(40)
+    agent, received = testbed.start_agent([link]), serve_messages(testbed, services[0])
+    client, _service_socket = testbed.open_connection(services[1])
+    time.sleep(2)
+    link.is_blocked = True
+    send_message(b"message")
+    time.sleep(2)
+    daemons = testbed.connectors + (testbed.gateways if has_trigger else [])
+    for daemon in daemons:
+        daemon.stop_process()
+    for daemon in daemons:
+        daemon.start_process()
+    link.is_blocked = False
+    # Without an answer from the gateways, the reset comes after 15 s.
+    client.settimeout(10)
+    try:
+        client.recv(1)
+    except TimeoutError:
+        raise AssertionError("the feed has got no reset within 10 s") from None
+    except ConnectionResetError:
+        pass
+    assert wait_until(
+        lambda: len(received) + get_forward_status(agent)["dropped_message_count"] == 1,
+        10,
+    ), "the message has neither arrived nor been counted"

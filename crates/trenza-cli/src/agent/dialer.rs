@@ -5,6 +5,7 @@
 
 mod lease;
 mod pool;
+mod record_search;
 mod recovery;
 mod selection;
 mod task;
@@ -26,6 +27,7 @@ use trenza_wire::status::{ConnectionState, ConnectionStatus};
 
 pub use self::lease::Lease;
 use self::pool::{Pool, PoolHandle};
+pub use self::record_search::RecordSearch;
 use self::selection::Fault;
 use self::task::DialerTask;
 use super::subscription::Target;
@@ -169,7 +171,8 @@ impl Dialer {
     }
 
     /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway. A complete message
-    /// never takes a draining gateway, because the drain's end could cut it unnoticed.
+    /// never takes a draining gateway, because the drain's end could cut it unnoticed, nor one that has no
+    /// record of the connection yet.
     pub async fn acquire_direct(&self, has_complete_message: impl Fn() -> bool) -> Result<Lease> {
         let is_lasting = |each: &Connection| self.is_usable(each) && !each.is_draining();
         let acquire_for_feed = async {
@@ -177,24 +180,34 @@ impl Dialer {
             let lease = self.wait_for_lease(|each| self.is_usable(each)).await;
             (!has_complete_message()).then_some(lease)
         };
+        let acquire_lasting = async {
+            loop {
+                let lease = self.wait_for_lease(is_lasting).await;
+                if !has_complete_message() {
+                    return lease;
+                }
+                let search = lease.get_record_search();
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_replacement(&lease) => {}
+                    () = search.wait_for_identification() => return lease,
+                }
+            }
+        };
         let lease = tokio::select! {
             biased;
-            lease = self.wait_for_lease(is_lasting) => lease,
+            lease = acquire_lasting => lease,
             Some(lease) = acquire_for_feed, if self.class == Class::Realtime => lease,
             () = sleep(ACQUIRE_TIMEOUT) => return Err(self.describe_timeout()),
         };
         Ok(lease.pin(self.pins.token()))
     }
 
-    /// A connection to the entry `name` of `gateways`, if that is in use or is the best other one.
-    pub async fn find_gateway(&self, name: &str) -> Option<Lease> {
-        let has_name = |lease: &Lease| lease.connection.gateway_name().as_deref() == Some(name);
-        let current = self.wait_for_lease(|each| self.is_usable(each)).await;
-        if has_name(&current) {
-            return Some(current);
-        }
-        let avoided = Vec::from_iter(current.connection.gateway());
-        self.get_pool().find_detour(&avoided).await.filter(has_name)
+    /// Returns the code with which the gateway of `lease` answers `request`.
+    pub async fn send_query(&self, lease: &Lease, request: &Request) -> Option<Refusal> {
+        let open = self.open_stream(&lease.connection, request);
+        let error = open.await.ok()?.receive.read(&mut [0]).await.err()?;
+        Refusal::find(&error.into())
     }
 
     /// Opens a stream of the dialer's class, which may differ from the connection's default.

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures_util::FutureExt;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use tracing::{debug, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Class, Connection};
@@ -16,15 +17,16 @@ use trenza_forward::relay::tcp::ProgramSocket;
 use trenza_forward::service::{NoticeSubscription, Origin, PlainStreams};
 use trenza_wire::connector::{Certificate, RelayHeader, VehicleStreamId};
 use trenza_wire::protocol::{
-    MAX_MESSAGE_LENGTH, Refusal, Request, Stream, is_agent_stop, read_message,
+    CLOSE_CODE_UNDELIVERED, Identification, MAX_MESSAGE_LENGTH, Refusal, Request, Stream,
+    is_agent_stop, read_message, write_message,
 };
 use trenza_wire::status::{MAX_REPORT_LENGTH, VehicleReport};
 use trenza_wire::upload::Manifest;
 
-use super::Node;
-use super::closed_connections::ConnectionRecord;
+use super::closed_connections::{ConnectionRecord, StreamRecord};
 use super::connectors::UdpFlowRoutes;
 use super::fleet::VehicleLimits;
+use super::{Node, STOP_REASON};
 use crate::config::{ClassName, Name, Protocol};
 
 /// How soon after a pause of this process a standby connection's vehicle is asked to confirm it.
@@ -44,7 +46,7 @@ struct Session {
     plain_services: Mutex<HashSet<Name>>,
     /// By service. Each announces the connector that a refused session request has lacked.
     announcement_tasks: Mutex<HashMap<Name, AbortOnDropHandle<()>>>,
-    record: Mutex<ConnectionRecord>,
+    record: ConnectionRecord,
     /// The highest class that a stream has had.
     highest_class: Mutex<Class>,
     /// They serve control streams, and are not among `streams` because they must not delay a `Retire`.
@@ -67,11 +69,9 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         .as_ref()
         .filter(|each| node.certificates.is_late(each))
     {
-        return Box::pin(
-            node.certificates
-                .serve_late_connection(identity.name(), connection),
-        )
-        .await;
+        let serve = (node.certificates).serve_late_connection(identity.name(), connection);
+        Box::pin(node.stop.run_until_cancelled(serve)).await;
+        return;
     }
     let Some(name) = identity.and_then(|identity| Name::from_vehicle(&identity).ok()) else {
         let reason = "the certificate has no valid vehicle name";
@@ -84,7 +84,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         notices: OnceLock::new(),
         plain_services: Mutex::default(),
         announcement_tasks: Mutex::default(),
-        record: Mutex::default(),
+        record: ConnectionRecord::default(),
         highest_class: Mutex::new(Class::Bulk),
         control_tasks: Mutex::default(),
         revocation_task: Mutex::default(),
@@ -98,19 +98,17 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         let mut confirmation_task = None;
         // A guard, because the endpoint's stop may drop this task.
         let _guard = scopeguard::guard((), |()| {
-            let record = std::mem::take(&mut *session.record.lock().unwrap());
-            if record.token.is_some() && !session.streams.is_closed() {
-                session.node.closed_connections.add_record(record);
-            }
+            let records = &session.node.closed_connections;
+            records.close_record(&session.record, session.streams.is_closed());
         });
         while let Ok((send, receive)) = session.connection.accept_bi().await {
-            session.record.lock().unwrap().add_stream(send.id().0);
+            let record = session.record.add_stream(send.id().0);
             if confirmation_task.is_none() && session.connection.is_standby() {
                 let task = tokio::spawn(confirm_after_pauses(session.connection.clone()));
                 confirmation_task = Some(AbortOnDropHandle::new(task));
             }
             let stream = Stream { send, receive };
-            let task = Arc::clone(&session).serve_stream(stream);
+            let task = Arc::clone(&session).serve_stream(stream, record);
             session.streams.spawn(budget.limit_future(task));
             tokio::task::consume_budget().await;
         }
@@ -119,6 +117,7 @@ pub async fn serve(node: Arc<Node>, connection: Connection) {
         () = accept_streams => {}
         never = session.announce_new_connector() => match never {},
         () = session.streams.wait() => session.connection.close(0, "retired"),
+        () = session.wait_for_stop() => session.close_at_stop(),
     }
     let error = session.connection.close_reason();
     let has_stopped = error.as_ref().is_some_and(is_agent_stop);
@@ -146,12 +145,29 @@ async fn send_announcement(connection: &Connection) {
 }
 
 impl Session {
-    async fn serve_stream(self: Arc<Self>, mut stream: Stream) {
+    /// The streams that have not used their sockets end first.
+    async fn wait_for_stop(&self) {
+        self.node.stop.cancelled().await;
+        tokio::task::yield_now().await;
+    }
+
+    /// The code tells the agent whether to wait for this gateway's return, since refusals may be lost.
+    fn close_at_stop(&self) {
+        let has_new_stream = matches!(self.connection.accept_bi().now_or_never(), Some(Ok(_)));
+        let code = match has_new_stream || self.record.has_undelivered_stream() {
+            true => CLOSE_CODE_UNDELIVERED,
+            false => 0,
+        };
+        self.connection.close(code, STOP_REASON);
+    }
+
+    async fn serve_stream(self: Arc<Self>, mut stream: Stream, record: StreamRecord) {
         let request = read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await;
-        // A stream that ends with its connection stays unread in the record.
-        let is_cut = request.is_err() && self.connection.close_reason().is_some();
-        if is_cut || !self.record.lock().unwrap().start_stream(stream.send.id().0) {
-            return;
+        match request {
+            Err(_) if self.connection.close_reason().is_some() => return,
+            Ok(Request::Tcp { .. }) => {}
+            // No agent asks about these, so the record need not list them.
+            _ => record.set_exposed(true),
         }
         let lacks_restarts = request.as_ref().is_ok_and(Request::lacks_restarts);
         let result = match request {
@@ -180,11 +196,22 @@ impl Session {
                 .await
             }
             Ok(Request::Identify { token }) => {
-                self.record.lock().unwrap().token = Some(token);
-                return;
+                let (records, node_id) = (&self.node.closed_connections, self.node.id);
+                records.identify_record(&self.record, token, &self.connection);
+                let answer = Identification { node_id };
+                let result = Box::pin(write_message(&mut stream.send, &answer)).await;
+                result.and_then(|()| Ok(stream.send.finish()?))
             }
-            Ok(Request::DirectOutcome { token, stream: id }) => {
-                return stream.refuse(self.node.closed_connections.find_outcome(token, id));
+            Ok(Request::DirectOutcome {
+                token,
+                stream: id,
+                node_id,
+            }) => {
+                let outcome = self.node.closed_connections.find_outcome(token, id);
+                return stream.refuse(outcome.unwrap_or(match node_id == Some(self.node.id) {
+                    true => Refusal::ServiceUnreachable,
+                    false => Refusal::UnknownConnection,
+                }));
             }
             Ok(Request::Retire) => {
                 self.streams.close();
@@ -198,7 +225,10 @@ impl Session {
                 let name = &self.limits.vehicle.name;
                 return self.node.fleet.record_heartbeat(name, instance, uptime_ms);
             }
-            Ok(request) => self.serve_service(Box::new(request), &mut stream).await,
+            Ok(request) => {
+                self.serve_service(Box::new(request), &mut stream, &record)
+                    .await
+            }
             Err(error) if error.is::<std::io::Error>() => Err(error),
             Err(error) => Err(error.context(Refusal::InvalidRequest)),
         };
@@ -207,7 +237,6 @@ impl Session {
         match error.downcast_ref::<Refusal>() {
             Some(refusal) => {
                 warn!(vehicle, error = description, "stream refused");
-                (self.record.lock().unwrap()).record_refusal(stream.send.id().0, *refusal);
                 stream.refuse(refusal.adapt_code(lacks_restarts));
             }
             None => debug!(vehicle, error = description, "stream aborted"),
@@ -298,7 +327,12 @@ impl Session {
     }
 
     /// Serves a request for a service, here or through a connector.
-    async fn serve_service(&self, request: Box<Request>, stream: &mut Stream) -> Result<()> {
+    async fn serve_service(
+        &self,
+        request: Box<Request>,
+        stream: &mut Stream,
+        record: &StreamRecord,
+    ) -> Result<()> {
         let (name, class) = request.get_target().context(Refusal::InvalidRequest)?;
         self.apply_class(stream, class);
         if matches!(*request, Request::Tcp { .. } | Request::Attach { .. }) {
@@ -321,10 +355,11 @@ impl Session {
             _ => false,
         };
         if !is_open_here && self.node.connector_services.accepts_request(&request) {
+            record.set_exposed(true);
             return Box::pin(self.relay_to_connector(request, &origin, id, stream)).await;
         }
         match &*request {
-            Request::Tcp { .. } => self.serve_tcp(name, &origin, stream).await,
+            Request::Tcp { .. } => self.serve_tcp(name, &origin, stream, record).await,
             // Boxed to keep the task of a TCP connection small.
             Request::Udp(request) => {
                 if !is_open_here {
@@ -353,7 +388,13 @@ impl Session {
     }
 
     /// A stream that has given its service no byte when the gateway stops is refused, so its agent keeps it.
-    async fn serve_tcp(&self, name: &Name, origin: &Origin, stream: &mut Stream) -> Result<()> {
+    async fn serve_tcp(
+        &self,
+        name: &Name,
+        origin: &Origin,
+        stream: &mut Stream,
+        record: &StreamRecord,
+    ) -> Result<()> {
         let service = self.node.services.find(name, Protocol::Tcp)?;
         let socket = OnceLock::<Arc<ProgramSocket>>::new();
         let mut is_stopping = self.node.is_stopping.subscribe();
@@ -362,20 +403,27 @@ impl Session {
             socket.get().is_none_or(|each| each.is_unused())
         };
         let (send, receive) = (&mut stream.send, &mut stream.receive);
-        let observe = |each: &_| drop(socket.set(Arc::clone(each)));
-        tokio::select! {
+        let observe = |each: &_| {
+            record.set_exposed(true);
+            drop(socket.set(Arc::clone(each)));
+        };
+        let error = tokio::select! {
             biased;
-            true = wait_for_stop => {}
-            result = service.relay_observed_tcp(origin, send, receive, observe) => return result,
-        }
+            true = wait_for_stop => None,
+            result = service.relay_observed_tcp(origin, send, receive, observe) => match result {
+                Ok(()) => return Ok(()),
+                Err(error) => Some(error),
+            },
+        };
         // The worker can write to the socket for as long as that is shared.
         let is_unused =
             |each| Arc::into_inner(each).is_some_and(|each: ProgramSocket| each.is_unused());
-        let error = anyhow!("the gateway is stopping");
-        Err(match socket.into_inner().is_none_or(is_unused) {
-            true => error.context(Refusal::ServiceNotConnected),
-            false => error,
-        })
+        let is_undelivered = socket.into_inner().is_none_or(is_unused);
+        record.set_exposed(!is_undelivered);
+        Err(error.unwrap_or_else(|| match is_undelivered {
+            true => anyhow!(STOP_REASON).context(Refusal::ServiceNotConnected),
+            false => anyhow!(STOP_REASON),
+        }))
     }
 
     fn find_origin(&self, class: ClassName) -> Result<Origin> {

@@ -3,6 +3,7 @@
 mod confirmation;
 mod connector;
 mod dialer;
+mod instance_history;
 mod liveness;
 mod monitor;
 mod pipe;
@@ -27,6 +28,7 @@ use trenza_wire::status::{RemoteConnectorStatus, ServiceStatus};
 use self::connector::Connector;
 pub use self::dialer::DialSettings;
 use self::dialer::Traffic;
+pub use self::instance_history::InstanceHistory;
 use self::plain_udp::ReplyExpiry;
 pub use self::plain_udp::UdpFlowRoutes;
 pub use self::reporter::ConnectorReporter;

@@ -12,6 +12,8 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use trenza::{Connection, ConnectionError};
 use trenza_wire::protocol::{Request, Stream};
 
+use super::RecordSearch;
+
 #[derive(Clone)]
 pub struct Lease {
     pub connection: Connection,
@@ -23,7 +25,7 @@ pub(super) struct WeakLease(Weak<Shared>);
 
 struct Shared {
     connection: Connection,
-    token: u64,
+    record_search: Arc<RecordSearch>,
     pin_count: Mutex<usize>,
     announcements: watch::Sender<()>,
     _retirement: DropGuard,
@@ -53,20 +55,18 @@ impl Lease {
     /// The first lease on `connection`.
     pub(super) fn new(connection: Connection) -> Self {
         let (retirement, announcements) = (CancellationToken::new(), watch::Sender::new(()));
-        let token = rand::random();
+        let record_search = Arc::new(RecordSearch::new(&connection));
         let lease = Self::from(Arc::new(Shared {
             connection: connection.clone(),
-            token,
+            record_search: Arc::clone(&record_search),
             pin_count: Mutex::new(0),
             announcements: announcements.clone(),
             _retirement: retirement.clone().drop_guard(),
         }));
         connection.set_movable(true);
         tokio::spawn(async move {
-            if let Ok(mut stream) = Stream::open(&connection, &Request::Identify { token }).await {
-                // Unlike an unfinished stream, this one continues its delivery when it is dropped.
-                let _ = stream.send.finish();
-            }
+            record_search.identify_connection(&connection).await;
+            drop(record_search);
             let wait = || retirement.run_until_cancelled(wait_for_announcement(&connection));
             while let Some(Ok(())) = wait().await {
                 announcements.send_replace(());
@@ -88,9 +88,8 @@ impl Lease {
         Self { _pin, ..self }
     }
 
-    /// The name under which the gateway records the connection's end.
-    pub fn token(&self) -> u64 {
-        self.shared.token
+    pub fn get_record_search(&self) -> Arc<RecordSearch> {
+        Arc::clone(&self.shared.record_search)
     }
 
     pub(super) fn downgrade(&self) -> WeakLease {

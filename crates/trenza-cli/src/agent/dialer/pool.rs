@@ -1,6 +1,6 @@
 //! The connections that the forwards of one group of classes share (journal/shared-connections.md).
 //!
-//! Invariant: a pool has at most one usable connection to each gateway. That to the endpoint's primary
+//! Invariant: forwards get at most one usable connection to each gateway. That to the endpoint's primary
 //! is always dialed, and another exists only while a forward holds it. A draining gateway stays in use
 //! while no other accepts a connection, until it says that it is stopping.
 
@@ -124,6 +124,11 @@ impl Pool {
         if let Some(lease) = find_lease() {
             return Some(lease);
         }
+        self.dial_gateway(avoided).await
+    }
+
+    /// Returns a new connection to a gateway that is not `avoided`.
+    pub async fn dial_gateway(&self, avoided: &[GatewayId]) -> Option<Lease> {
         let dial = self.endpoint.connect_avoiding(self.get_class(), avoided);
         let lease = self.add_connection(timeout(DETOUR_TIMEOUT, dial).await.ok()?.ok()?);
         let mut detours = self.detours.lock().unwrap();

@@ -6,6 +6,7 @@
 //! service has got any of it, so no byte reaches two connections to a service.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -20,7 +21,7 @@ use trenza_wire::protocol::{InstanceId, Refusal, Request};
 use super::Forward;
 use super::feed::FeedFlow;
 use super::tcp::repeat_search;
-use crate::agent::dialer::Lease;
+use crate::agent::dialer::RecordSearch;
 
 /// What a forward reads to find the FINs behind its clients' backlogs.
 const MAX_READ_AHEAD_LENGTH: usize = 8 << 20;
@@ -30,8 +31,6 @@ const MAX_KEPT_LENGTH: usize = 32 << 20;
 const MESSAGE_OVERHEAD: usize = 16 << 10;
 /// The longest delay between two attempts of the oldest message, and between two queries.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// The same for queries to an absent gateway, each of which may cost a handshake with another.
-const MAX_DIAL_DELAY: Duration = Duration::from_secs(20);
 /// The other messages follow the oldest once it has not been refused for this long. It exceeds a
 /// satellite's RTT.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -89,12 +88,8 @@ pub(super) enum Exposure {
     Nothing,
     /// The connector's process has ended. Its successor knows, if the stop was planned.
     Recorded(InstanceId, ResumableId),
-    /// The connection `token` has ended. Its `gateway` knows about `stream`, unless it has crashed.
-    Direct {
-        gateway: String,
-        token: u64,
-        stream: u64,
-    },
+    /// The connection of the stream with this ID has ended. Its gateway knows, unless it has crashed.
+    Direct(Arc<RecordSearch>, u64),
     Unknown,
 }
 
@@ -222,14 +217,7 @@ impl Forward {
         let is_undelivered = match exposure {
             Exposure::Nothing => true,
             Exposure::Recorded(instance, stream) => self.query_outcome(instance, stream).await,
-            Exposure::Direct {
-                gateway,
-                token,
-                stream,
-            } => {
-                self.query_gateway(&gateway, Request::DirectOutcome { token, stream })
-                    .await
-            }
+            Exposure::Direct(search, stream) => search.query_outcome(&self.dialer, stream).await,
             Exposure::Unknown => false,
         };
         if !is_undelivered {
@@ -258,7 +246,7 @@ impl Forward {
         let mut backoff = Backoff::new(MAX_RETRY_DELAY);
         loop {
             let answer = match self.dialer.acquire().await {
-                Ok(lease) => self.send_query(&lease, &request).await,
+                Ok(lease) => self.dialer.send_query(&lease, &request).await,
                 Err(_) => None,
             };
             match answer {
@@ -268,24 +256,5 @@ impl Forward {
             }
             backoff.sleep().await;
         }
-    }
-
-    /// Whether `gateway` answers `request` with the proof. Waits for its return.
-    async fn query_gateway(&self, gateway: &str, request: Request) -> bool {
-        let mut backoff = Backoff::new(MAX_DIAL_DELAY);
-        loop {
-            if let Some(lease) = self.dialer.find_gateway(gateway).await
-                && let Some(answer) = self.send_query(&lease, &request).await
-            {
-                return answer == Refusal::ServiceNotConnected;
-            }
-            backoff.sleep().await;
-        }
-    }
-
-    async fn send_query(&self, lease: &Lease, request: &Request) -> Option<Refusal> {
-        let open = self.dialer.open_stream(&lease.connection, request);
-        let error = open.await.ok()?.receive.read(&mut [0]).await.err()?;
-        Refusal::find(&error.into())
     }
 }

@@ -105,7 +105,6 @@ impl Forward {
         let mut stream = open.await.map_err(Failure::unsent)?;
         stream.assign_credit(&self.config.service);
         feed_flow.record_stream(Some(&lease.connection));
-        let gateway = lease.connection.gateway_name();
         let _token = self.plain_streams.token();
         let relay = relay_socket(socket, &mut stream.send, &mut stream.receive, feed_flow);
         let Some(result) = self.shutdown.run_until_cancelled(relay).await else {
@@ -117,19 +116,17 @@ impl Forward {
         let Err(error) = result else { return Ok(()) };
         self.dialer.check_for_refusal(&lease, &error);
         let mut failure = Failure::from(error);
-        // A gateway that has restarted answers at once. Any other is awaited only for a stream that it
-        // may lack, since a half-closed client must not wait for one that has crashed with its request.
-        let has_record = matches!(failure.exposure, Exposure::Unknown)
-            && lease.connection.close_reason().is_some_and(|reason| {
-                reason == ConnectionError::StatelessReset || stream.send.acknowledged_offset() == 0
-            });
-        if let Some(gateway) = gateway.filter(|_| has_record) {
-            let (token, stream) = (lease.token(), stream.send.id().0);
-            failure.exposure = Exposure::Direct {
-                gateway,
-                token,
-                stream,
-            };
+        // A close with code 0 says that the record lists none of the streams that have arrived.
+        let lacks_proof = |reason| {
+            matches!(reason, ConnectionError::PeerApplication { code: 0, .. })
+                && stream.send.acknowledged_offset() > 0
+        };
+        let search = lease.get_record_search();
+        if matches!(failure.exposure, Exposure::Unknown)
+            && !lease.connection.close_reason().is_none_or(lacks_proof)
+            && search.may_have_record()
+        {
+            failure.exposure = Exposure::Direct(search, stream.send.id().0);
         }
         Err(failure)
     }

@@ -23,6 +23,7 @@ use trenza_wire::connector::{
 };
 use trenza_wire::protocol::{InstanceId, Stream, read_message};
 
+use super::instance_history::InstanceHistory;
 use super::window_budget::SMALL_STREAM_WINDOW;
 use crate::config::Name;
 
@@ -43,6 +44,7 @@ pub struct DialSettings {
     pub revocations: crate::certificates::ListSource,
     /// Passes on those of the connectors.
     pub notices: Arc<DelayNotices>,
+    pub history: InstanceHistory,
 }
 
 pub struct ConnectorDialer {
@@ -222,6 +224,7 @@ mod tests {
             expiring_peers: mpsc::unbounded_channel().0,
             revocations: None,
             notices: Arc::default(),
+            history: InstanceHistory::open(tempfile::tempdir().unwrap().path()),
         });
         let dialer = ConnectorDialer::new(server.local_address().unwrap(), &settings);
         (server, dialer)

@@ -30,6 +30,7 @@ use trenza_wire::protocol::{InstanceId, Stream, read_message};
 use super::dialer::{
     CONNECT_TIMEOUT, ConnectorDialer, DialSettings, SharedAddress, Traffic, WatchedInstance,
 };
+use super::instance_history::MAX_INSTANCE_COUNT;
 use super::liveness::{Liveness, SocketState, TICK_INTERVAL, Verdict};
 use crate::certificates::send_lists_to_connector;
 
@@ -40,8 +41,6 @@ const MAX_SOCKET_RETRY_DELAY: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// After a restart, the packets of the previous process stop within this time.
 const RESTART_OVERLAP: Duration = Duration::from_millis(500);
-/// How many ended processes are remembered, for vehicles that were out of coverage during restarts.
-const MAX_ENDED_INSTANCE_COUNT: usize = 64;
 
 pub struct Monitor {
     pub dialer: Arc<ConnectorDialer>,
@@ -215,8 +214,9 @@ impl Monitor {
                         instance: Some(instance),
                         mismatch_time: None,
                     };
+                    let history = &self.dialer.settings.history;
+                    state.ended_instances = history.record_instance(self.dialer.address, instance);
                 }
-                state.ended_instances.retain(|ended| *ended != instance);
                 state.recorded_instances = announcement.stopped_instances.clone();
                 (state.recorded_instances).extend(announcement.is_stopping.then_some(instance));
                 state.is_remote = is_remote;
@@ -315,7 +315,7 @@ impl Monitor {
     fn end_instance(&self, state: &mut State) {
         if let Some(instance) = state.latest_instance.take() {
             state.ended_instances.push_front(instance);
-            state.ended_instances.truncate(MAX_ENDED_INSTANCE_COUNT);
+            state.ended_instances.truncate(MAX_INSTANCE_COUNT);
             self.dialer.close_connections();
             self.liveness_target.send_replace(None);
         }
