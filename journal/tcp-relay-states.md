@@ -43,6 +43,19 @@ Any segment in those 750 ms put a later abort in doubt. The socket's count of dr
 and only that answer draws the reset, so the relay now rules out as many segments as went unanswered.
 A repeated FIN still leaves the same counts as a SYN. A filter from the FIN on was not built: it has to drop either the SYN of a client with a fixed port, which then waits 1 s for every message, or the ACKs of every response.
 
+## A retransmitted FIN looked like a SYN
+
+If the relay's ACK is lost on the vehicle's LAN, the client retransmits after 200 ms. TCP answers that like a SYN, so an abort in the next 2 s was in doubt. With the client's input blocked for one or three
+retransmissions, the aborted request arrived beside its retry in both tests. The claim above, that a filter from the FIN on must delay healthy connections, was wrong: it considered only two kinds of segment.
+
+| Option | Result |
+| --- | --- |
+| Compare `tcpi_last_ack_recv`, which a retransmission updates and a SYN does not | Not built: it rules out one segment, and two retransmissions still equal one and a SYN |
+| From the FIN on, drop segments with data or a FIN | Kept. All of them are duplicates. SYNs, resets and ACKs pass, so no new connection or response waits |
+
+It costs two `setsockopt` calls for each client that shuts down. A client whose ACK was lost gets the next one when its message is delivered, or from 1.75 s on.
+A keepalive probe without data within those 750 ms is still in doubt. Linux sends none before 1 s, and a filter cannot tell it from an ACK without the sequence number.
+
 ## False clean ends in a rolling upgrade
 
 A checker, written by a model, reported ten ends of file without a shutdown. It excuses one only if the same program's write fails within 0.1 s, and those runs lagged by up to 1.7 s.

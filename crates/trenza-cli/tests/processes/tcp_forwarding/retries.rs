@@ -6,6 +6,7 @@ use std::thread::sleep;
 
 use socket2::TcpKeepalive;
 use trenza_emulator::Direction;
+use trenza_linux::segment_filter::{BlockedSegments, block_segments};
 use trenza_testbed::wait_for;
 
 use super::aborts::{abort_socket, start_testbed};
@@ -32,15 +33,17 @@ fn enable_frequent_keepalive(client: &TcpStream) {
 }
 
 fn assert_only_retry_arrives(has_keepalive: bool, wait_for_abort: impl Fn(&TcpStream)) {
-    assert_only_retry_arrives_after(&[], has_keepalive, wait_for_abort);
+    assert_only_retry_arrives_after(&[], |client| {
+        write_request(client);
+        if has_keepalive {
+            enable_keepalive(client);
+        }
+        wait_for_abort(client);
+    });
 }
 
-/// The client's socket has the service's `greeting` before the outage.
-fn assert_only_retry_arrives_after(
-    greeting: &[u8],
-    has_keepalive: bool,
-    wait_for_abort: impl Fn(&TcpStream),
-) {
+/// The client's socket has the service's `greeting` before the outage. The abort follows `send_request`.
+fn assert_only_retry_arrives_after(greeting: &[u8], send_request: impl Fn(&TcpStream)) {
     for has_connector in [false, true] {
         let mut testbed = start_testbed(has_connector);
         let open = testbed.connect(0, Service::Records).unwrap();
@@ -59,11 +62,7 @@ fn assert_only_retry_arrives_after(
             });
         }
         set_outages(&mut testbed, &[0], &Direction::BOTH);
-        write_request(&client);
-        if has_keepalive {
-            enable_keepalive(&client);
-        }
-        wait_for_abort(&client);
+        send_request(&client);
         abort_socket(client);
         client = connect_from(source, forward);
         write_request(&client);
@@ -125,7 +124,8 @@ fn only_the_retry_arrives_directly_after_the_shutdown() {
 #[test]
 fn only_the_retry_arrives_after_a_window_update() {
     let greeting = generate_bytes(90_000);
-    assert_only_retry_arrives_after(&greeting, false, |mut client| {
+    assert_only_retry_arrives_after(&greeting, |mut client| {
+        write_request(client);
         sleep(Duration::from_millis(300));
         let sent_count = count_segments(client)[1];
         client.read_exact(&mut greeting.clone()).unwrap();
@@ -134,17 +134,52 @@ fn only_the_retry_arrives_after_a_window_update() {
     });
 }
 
+/// Sends a request whose ACKs are lost until `client` has retransmitted `count` times.
+fn write_request_with_retransmissions(client: &TcpStream, count: u32) {
+    block_segments(client, BlockedSegments::Others).unwrap();
+    let sent_count = count_segments(client)[1];
+    write_request(client);
+    wait_until("the retransmissions", || {
+        count_segments(client)[1] >= sent_count + 2 + count
+    });
+    SockRef::from(client).detach_filter().unwrap();
+}
+
+#[test]
+fn only_the_retry_arrives_after_a_retransmitted_fin() {
+    assert_only_retry_arrives_after(&[], |client| write_request_with_retransmissions(client, 1));
+}
+
+#[test]
+fn only_the_retry_arrives_after_several_retransmissions() {
+    assert_only_retry_arrives_after(&[], |client| write_request_with_retransmissions(client, 3));
+}
+
+#[test]
+fn a_message_arrives_if_its_port_is_reused_after_retransmissions() {
+    assert_message_survives_port_reuse([127, 8, 0, 5], |client| {
+        write_request_with_retransmissions(client, 1);
+    });
+}
+
 #[test]
 fn a_message_arrives_if_its_port_is_reused_after_keepalive_probes() {
+    assert_message_survives_port_reuse([127, 8, 0, 4], |client| {
+        write_request(client);
+        enable_frequent_keepalive(client);
+        sleep(Duration::from_secs(5));
+    });
+}
+
+/// No other test takes a port of `source_ip`.
+fn assert_message_survives_port_reuse(source_ip: [u8; 4], send_request: impl Fn(&TcpStream)) {
     let mut testbed = start_testbed(false);
     let open = testbed.connect(0, Service::Records).unwrap();
     let forward = open.client.peer_addr().unwrap();
     set_outages(&mut testbed, &[0], &Direction::BOTH);
-    let client = connect_from(SocketAddr::from(([127, 8, 0, 4], 0)), forward);
+    let client = connect_from(SocketAddr::from((source_ip, 0)), forward);
     let source = client.local_addr().unwrap();
-    write_request(&client);
-    enable_frequent_keepalive(&client);
-    sleep(Duration::from_secs(5));
+    send_request(&client);
     close_and_expire_socket(client);
     let next_client = connect_from(source, forward);
     write_request(&next_client);

@@ -19,7 +19,7 @@ use tracing::warn;
 use trenza::StreamSink;
 use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
 
-use trenza_linux::segment_filter::{block_segments, count_dropped_segments};
+use trenza_linux::segment_filter::{block_retransmissions, block_segments, count_dropped_segments};
 
 use super::inbound::Inbound;
 use super::input_check::InputCheck;
@@ -220,11 +220,14 @@ impl ProgramSocket {
     async fn count_segments_after_fin(&self) {
         // A delayed ACK would make the client repeat its FIN, which counts like a SYN.
         let _ = SockRef::from(&self.stream).set_tcp_quickack(true);
-        if let Some(info) = self.read_info() {
-            self.update(|each| {
+        if let Some(info) = self.read_info()
+            && self.update(|each| {
                 each.syn_counter
                     .handle_fin(info.tcpi_segs_in, count_sent_acks(&info))
-            });
+            })
+        {
+            // TCP would answer one like a SYN. Without the filter, a later reset is in doubt.
+            let _ = block_retransmissions(&self.stream);
         }
         let mut delay = STALL_DELAY;
         // The kernel has no event for a segment without data.

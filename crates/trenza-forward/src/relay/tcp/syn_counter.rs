@@ -2,8 +2,8 @@
 //!
 //! The kernel has one count for a SYN, a keepalive probe and an ACK. Invariant: while a complete
 //! message is stalled, its socket admits either SYNs or the other segments, and the filter changes
-//! when the blocked kind has arrived. Before that, a segment that TCP has not answered drew no reset.
-//! The count thus has every SYN that can have drawn a reset.
+//! when the blocked kind has arrived. Before that, the socket admits no retransmission, and a segment
+//! that TCP has not answered drew no reset. The count thus has every SYN that can have drawn a reset.
 
 use trenza_linux::segment_filter::BlockedSegments;
 
@@ -16,7 +16,8 @@ pub struct SegmentCounts {
 
 #[derive(Default)]
 pub struct SynCounter {
-    /// The received segments and the sent ACKs at the client's FIN, until the socket has a filter.
+    /// The received segments and the sent ACKs at the client's FIN, until the socket has `filter`.
+    /// Meanwhile, it blocks retransmissions.
     initial_counts: Option<[u32; 2]>,
     /// The socket's filter, and the counts at its latest check.
     filter: Option<(BlockedSegments, SegmentCounts)>,
@@ -35,12 +36,14 @@ impl SynCounter {
         count.wrapping_sub(self.excluded_count)
     }
 
-    /// The client's FIN has arrived. See [`handle_counts`](Self::handle_counts).
-    pub fn handle_fin(&mut self, received_count: u32, ack_count: u32) {
-        if self.filter.is_none() && !self.is_finished {
-            self.initial_counts
-                .get_or_insert([received_count, ack_count]);
+    /// The client's FIN has arrived. Returns whether the socket has to start blocking retransmissions.
+    /// See [`handle_counts`](Self::handle_counts).
+    pub fn handle_fin(&mut self, received_count: u32, ack_count: u32) -> bool {
+        let is_first = self.initial_counts.is_none() && self.filter.is_none() && !self.is_finished;
+        if is_first {
+            self.initial_counts = Some([received_count, ack_count]);
         }
+        is_first
     }
 
     /// Rules out the client's ACKs and window updates that precede the filter. `received_count`
@@ -93,7 +96,7 @@ impl SynCounter {
     /// No message waits any more. Returns whether the socket has a filter to remove.
     pub fn finish(&mut self) -> bool {
         self.is_finished = true;
-        self.filter.take().is_some()
+        self.filter.take().is_some() || self.initial_counts.is_some()
     }
 }
 
