@@ -50,3 +50,15 @@ Two boots without a writable disk start from the same state, so no choice of por
 | Reserve a quarter at the start | Not built: a disk that is read-only at the start records no reservation, and a later boot cannot know of that one |
 | Ports that recorded flows never use, with no replies for the first hour | Kept. The feed's direction is unaffected, and a node that has run for an hour loses nothing |
 | A random source address | Kept for services in 127.0.0.0/8, the only network that every host owns. Two processes draw the same one once in 8 million times |
+
+## A slow sync
+
+A flow used its port after 100 ms, although the record was not durable. With the state disk frozen and a simulated power loss, a late datagram for that flow reached the next vehicle.
+An ephemeral port is now used only once its record is durable. The rest of the design keeps that wait rare.
+
+| Option | Result |
+| --- | --- |
+| Take an unrecorded port after 100 ms | Kept once the table is an hour old, when such a port gets its replies. Earlier, a busy disk would cost a flow its replies for an hour |
+| Wait until the sync ends, or has taken 10 s | Kept for that first hour. The flow's datagrams wait until their deadline |
+| Save ports when a service is configured, not at its first flow | Kept. 300 first flows exchange datagrams while the disk is frozen |
+| Save 1,024 ports in advance instead of 256 | Kept: it covers every source of a forward. A reboot withholds them for an hour, up to an eighth of the pool |

@@ -1,10 +1,13 @@
 """Regression checks of UDP forwards."""
 
 import pytest
-from entries import create_regression, run_entry
+from entries import NEEDS_LOOP_DEVICE, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
+    create_regression("udp.check_udp_ports_after_power_loss_in_slow_sync", [NEEDS_LOOP_DEVICE]),
+    create_regression("udp.check_udp_first_flows_with_frozen_state", [NEEDS_LOOP_DEVICE]),
+    create_regression("udp.check_udp_flows_with_frozen_state_after_an_hour", [NEEDS_LOOP_DEVICE]),
     create_regression("udp.check_udp_ports_after_reboot_with_read_only_state"),
     create_regression("udp.check_udp_replies_of_local_service_with_read_only_state"),
     create_regression("udp.check_udp_ports_after_reboot_without_records"),

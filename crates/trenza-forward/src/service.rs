@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::future::OptionFuture;
+use tokio_util::task::TaskTracker;
 use trenza_linux::descriptors::check_descriptor;
 use trenza_wire::protocol::Refusal;
 use trenza_wire::status::ServiceStatus;
@@ -44,7 +45,7 @@ use self::socket_limit::{SocketLimit, SocketPermit};
 pub use self::state_exchange::{export_states, import_states};
 pub use self::state_table::{StateSource, Topic};
 pub use crate::relay::dialer::{ServiceAddress, probe_unix_socket};
-use crate::relay::dialer::{ServiceDialer, UdpSources, WindowSlot, is_local_limit};
+use crate::relay::dialer::{ServiceDialer, UdpService, UdpSources, WindowSlot, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::tcp::ProgramSocket;
 use crate::relay::udp::{HeaderBuilder, QueueBudget, ServiceSocket};
@@ -269,6 +270,7 @@ fn may_hold_message(receive: &impl ByteReceiver, class: ClassName) -> bool {
 pub struct Services {
     list: RwLock<Vec<Arc<Service>>>,
     udp_sources: Arc<UdpSources>,
+    udp_preparations: TaskTracker,
     pub notices: Arc<DelayNotices>,
 }
 
@@ -278,6 +280,7 @@ impl Services {
         Arc::new(Self {
             list: RwLock::default(),
             udp_sources: UdpSources::open(state_directory, port_partition),
+            udp_preparations: TaskTracker::new(),
             notices: Arc::default(),
         })
     }
@@ -293,7 +296,27 @@ impl Services {
                 });
         let services = services.collect();
         *self.list.write().unwrap() = services;
-        self.udp_sources.set_service_ports(self.list_udp_ports());
+        let services = self.list.read().unwrap();
+        let services = (services.iter()).filter(|each| each.config.protocol == Protocol::Udp);
+        (self.udp_sources).set_services(Vec::from_iter(services.clone().filter_map(|service| {
+            Some(UdpService {
+                port: service.config.address.parse_port()?,
+                source_addresses: service.config.source_addresses.clone(),
+            })
+        })));
+        for Service { dialer, .. } in services.map(Arc::as_ref) {
+            let task = dialer.clone().prepare_udp();
+            match dialer.has_literal_address() {
+                true => self.udp_preparations.spawn(task),
+                false => tokio::spawn(task),
+            };
+        }
+    }
+
+    /// Waits until the first UDP flows need no sync, or the disk has failed. It waits for no name's lookup.
+    pub async fn wait_for_udp_ports(&self) {
+        self.udp_preparations.close();
+        self.udp_preparations.wait().await;
     }
 
     fn create_service(
@@ -314,14 +337,6 @@ impl Services {
             counters: previous.map_or_else(Arc::default, |each| Arc::clone(&each.counters)),
             failure_time: Mutex::default(),
         })
-    }
-
-    fn list_udp_ports(&self) -> Vec<u16> {
-        let services = self.list.read().unwrap();
-        (services.iter())
-            .filter(|service| service.config.protocol == Protocol::Udp)
-            .filter_map(|service| service.config.address.parse_port())
-            .collect()
     }
 
     pub fn find(&self, name: &Name, protocol: Protocol) -> Result<Arc<Service>> {

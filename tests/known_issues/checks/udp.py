@@ -5,8 +5,10 @@ import select
 import signal
 import socket
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
+from checks.uploads import mount_disk
 from flows import bind_udp_socket, wait_until
 from testbed import Daemon, Service, SetupError, Testbed, require_condition, run_shell
 
@@ -188,9 +190,10 @@ def check_udp_ports_without_writable_storage(has_trigger: bool) -> None:
     """Flows work and keep their ports while the state directory is full and /dev/shm is read-only."""
     pool = SmallPool(8)
     run_shell("mkdir gateway-0.state; mount -t tmpfs -o size=1m disk gateway-0.state")
-    pool.gateways[0].start_process()
     if has_trigger:
         run_shell("mount -o remount,ro /dev/shm")
+    pool.gateways[0].start_process()
+    if has_trigger:
         with contextlib.suppress(OSError):
             Path("gateway-0.state/filler").write_bytes(bytes(2 << 20))
     addresses = pool.open_flows(0, 0, 4)
@@ -327,6 +330,9 @@ def check_udp_ports_after_reboot_with_read_only_state(has_trigger: bool) -> None
 
 def check_udp_replies_of_local_service_with_read_only_state(has_trigger: bool) -> None:
     """Without a disk, the replies of a service on the node's host arrive, at a new address in each boot."""
+    if has_trigger:
+        # The gateway then cannot save ports in advance either.
+        Path("gateway-0.state/udp-ports.new").mkdir(parents=True)
     testbed = Testbed([SERVICE])
     agent, addresses = testbed.start_agent(), set()
     for _ in range(2):
@@ -348,3 +354,80 @@ def check_udp_replies_of_local_service_with_read_only_state(has_trigger: bool) -
         agent.start_process()
         require_condition(agent.is_connected, "connection of the agent")
     assert len(addresses) == (2 if has_trigger else 1), addresses
+
+
+@contextlib.contextmanager
+def freeze_state_disk(is_frozen: bool) -> Iterator[None]:
+    """Blocks each write of the first gateway, whose state directory is a mount point."""
+    if is_frozen:
+        run_shell("fsfreeze --freeze gateway-0.state")
+    try:
+        yield
+    finally:
+        if is_frozen:
+            run_shell("fsfreeze --unfreeze gateway-0.state")
+
+
+def check_udp_ports_after_power_loss_in_slow_sync(has_trigger: bool) -> None:
+    """No datagram for a vehicle reaches another after a power loss that precedes the record of its ports."""
+    # So small a pool has no ports that are saved in advance.
+    pool = SmallPool(4)
+    gateway, path = pool.gateways[0], Path("gateway-0.state/udp-ports")
+    mount_disk("gateway-0.state")
+    gateway.start_process()
+    with freeze_state_disk(has_trigger):
+        addresses = pool.open_flows(0, 0, 4)
+        durable_content = path.read_bytes() if path.exists() else b""
+        gateway.process.kill()
+    gateway.process.wait()
+    path.write_bytes(durable_content)
+    pool.stop_vehicle(0, signal.SIGKILL)
+    simulate_reboot()
+    gateway.start_process()
+    new_addresses = pool.open_flows(1, 0, 4)
+    assert len(new_addresses) == (4 if has_trigger else 0), new_addresses
+    for address in addresses:
+        pool.testbed.listeners[SERVICE].sendto(b"for the first vehicle", address)
+    assert not select.select(pool.sources, [], [], 3)[0], (
+        "the second vehicle got a datagram for the first"
+    )
+
+
+def exchange_datagrams(pool: SmallPool, count: int) -> set[int]:
+    """Returns the source ports of `count` new flows, each of which must get its reply."""
+    addresses = pool.open_flows(0, 0, count)
+    assert len(addresses) == count, f"{len(addresses)} of {count} flows have arrived"
+    for address in addresses:
+        pool.testbed.listeners[SERVICE].sendto(b"reply", address)
+    for source in pool.sources:
+        assert select.select([source], [], [], 20)[0], "no reply has arrived"
+    return {port for _, port in addresses}
+
+
+def check_udp_first_flows_with_frozen_state(has_trigger: bool) -> None:
+    """A gateway saves ports at its start, so its first 300 flows need no write."""
+    pool = SmallPool(10_000)
+    path = Path("gateway-0.state/udp-ports")
+    mount_disk("gateway-0.state")
+    set_port_range(20_000, pool.port_count)
+    pool.gateways[0].start_process()
+    assert wait_until(path.exists, 20), "no port is saved before the first flow"
+    with freeze_state_disk(has_trigger):
+        durable_text = path.read_text()
+        ports = exchange_datagrams(pool, 300)
+    assert all(f':{port}"' in durable_text for port in ports), ports
+
+
+def check_udp_flows_with_frozen_state_after_an_hour(has_trigger: bool) -> None:
+    """An hour after a boot, flows without a saved port use others instead of waiting for the disk."""
+    pool = SmallPool(4)
+    gateway = pool.gateways[0]
+    mount_disk("gateway-0.state")
+    gateway.start_process()
+    assert wait_until(Path("gateway-0.state/udp-ports").exists, 20), "no saved port"
+    gateway.stop_process()
+    gateway.prefix = ["unshare", "--time", "--boottime", "3700"]
+    gateway.start_process()
+    with freeze_state_disk(has_trigger):
+        ports = exchange_datagrams(pool, 4)
+    assert not has_trigger or ports.isdisjoint(range(20_000, 20_004)), ports

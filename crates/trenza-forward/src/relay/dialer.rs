@@ -32,7 +32,7 @@ pub use self::sources::{bind_source, list_ephemeral_ports, list_spare_ports};
 use self::unix::UNIX_ADDRESS;
 pub use self::unix::probe_unix_socket;
 use super::udp::ports::UdpSource;
-pub use super::udp::ports::{PortLease, UdpSources};
+pub use super::udp::ports::{PortLease, UdpService, UdpSources};
 
 /// For a name's first lookup, and for a service that accepts no connection.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -113,8 +113,26 @@ impl ServiceDialer {
         self
     }
 
+    /// Whether its addresses need no lookup.
+    pub fn has_literal_address(&self) -> bool {
+        matches!(&self.target, Target::Network(addresses) if addresses.parse_literal().is_some())
+    }
+
     pub fn udp_sources(&self) -> &UdpSources {
         &self.sources.udp
+    }
+
+    /// Saves source ports in advance for each address of a UDP service. After a failure, the first
+    /// flow does that itself, and reports the error.
+    pub async fn prepare_udp(self) {
+        let Target::Network(addresses) = &self.target else {
+            return;
+        };
+        // The cache would repeat a failure of this lookup to the first flows.
+        for address in (trenza::resolve_host(addresses.name.as_str()).await).unwrap_or_default() {
+            let sources = Arc::clone(&self.sources);
+            let _ = tokio::task::spawn_blocking(move || sources.prepare_udp(address)).await;
+        }
     }
 
     /// Returns a socket that is connected to the best address of the service, and that address.

@@ -16,7 +16,7 @@ const REFRESH_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// One lookup runs at a time, and a failed one keeps the previous addresses.
 pub struct AddressCache {
-    name: HostPort,
+    pub name: HostPort,
     state: watch::Sender<State>,
 }
 

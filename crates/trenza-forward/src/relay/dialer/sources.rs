@@ -120,6 +120,12 @@ impl Sources {
         Err(io::Error::new(kind, message))
     }
 
+    /// See [`UdpSources::prepare_pool`]. Further addresses are used only once the first has no port.
+    pub fn prepare_udp(&self, destination: SocketAddr) -> Result<(), PortError> {
+        let source = self.list_addresses(destination.ip())[0];
+        self.udp.prepare_pool(source, destination)
+    }
+
     /// The usage of all source addresses together, in the address family where it is highest.
     pub fn measure_udp_usage(&self, service_port: u16) -> PoolUsage {
         let mut families = HashMap::<_, Vec<PoolUsage>>::new();

@@ -4,8 +4,8 @@
 //! that used it. A flow is refused rather than given another vehicle's port. [`ownership`] has the
 //! rules, [`table`] shares them among the processes of a host, and [`recorder`] saves them.
 //!
-//! A flow uses an ephemeral port only if the disk has it or is syncing it, so that a reboot keeps the invariant.
-//! Without a disk, it takes one of the *unrecorded* ports, whose earlier owners nobody knows. Those
+//! A flow gets an ephemeral port only once its record is durable, so that a power loss keeps the
+//! invariant. Otherwise it takes one of the *unrecorded* ports, whose earlier owners nobody knows. Those
 //! accept no reply until their table has existed for the ownership time.
 //!
 //! A service on IPv4 loopback without `source_addresses` instead gets a random source address of 127.128.0.0/9 for
@@ -24,7 +24,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use tracing::warn;
@@ -46,7 +45,7 @@ const UNSHARED_WARNING: &str = "the owners of UDP source ports are not in /dev/s
     gateway or connector of this host needs its own source_addresses";
 /// A save that takes longer has failed.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
-/// No flow waits longer for a sync, which on a busy disk can take seconds.
+/// No flow waits longer for a sync, once an unrecorded port would get its replies too.
 const MAX_SAVE_DELAY: Duration = Duration::from_millis(100);
 
 /// Identifies a pool of ports. A flow delivers only datagrams from its service's port, so the owners
@@ -81,6 +80,25 @@ pub struct UdpSource {
     pub socket: Socket,
 }
 
+/// What the pools need to know of a configured service.
+pub struct UdpService {
+    pub port: u16,
+    pub source_addresses: Vec<IpAddr>,
+}
+
+impl UdpService {
+    /// Without a configured address of its family, the kernel may choose any.
+    fn may_use_pool(&self, key: PoolKey) -> bool {
+        let addresses = self.source_addresses.iter().map(IpAddr::to_canonical);
+        let mut addresses = addresses
+            .filter(|each| each.is_ipv4() == key.source_address.is_ipv4())
+            .peekable();
+        self.port == key.service_port
+            && (addresses.peek().is_none()
+                || addresses.any(|each| each == key.source_address || each.is_unspecified()))
+    }
+}
+
 /// The UDP source ports of a process, for all its services.
 pub struct UdpSources {
     state_directory: PathBuf,
@@ -89,7 +107,7 @@ pub struct UdpSources {
     pools: Mutex<HashMap<PoolKey, Arc<Pool>>>,
     /// By service port. See [`Self::get_private_pool`].
     private_pools: Mutex<HashMap<u16, Arc<Pool>>>,
-    service_ports: Mutex<Vec<u16>>,
+    services: Mutex<Vec<UdpService>>,
     /// Wakes the [`Recorder`].
     claims: mpsc::SyncSender<()>,
     save_state: Mutex<SaveState>,
@@ -126,7 +144,7 @@ impl UdpSources {
             pools: Mutex::default(),
             private_pools: Mutex::default(),
             save_state_change: Condvar::new(),
-            service_ports: Mutex::default(),
+            services: Mutex::default(),
             claims,
             save_state: Mutex::new(SaveState {
                 error: check_for_space(state_directory)
@@ -152,13 +170,13 @@ impl UdpSources {
         sources
     }
 
-    /// No flow takes one of `service_ports`, because a stopped service on this host could then not start.
-    pub fn set_service_ports(&self, service_ports: Vec<u16>) {
-        *self.service_ports.lock().unwrap() = service_ports;
+    /// No flow takes the port of one of `services`, because a stopped one on this host could then not start.
+    pub fn set_services(&self, services: Vec<UdpService>) {
+        *self.services.lock().unwrap() = services;
     }
 
     pub fn is_service_port(&self, port: u16) -> bool {
-        self.service_ports.lock().unwrap().contains(&port)
+        (self.services.lock().unwrap().iter()).any(|service| service.port == port)
     }
 
     /// Whether the vehicle owns a port of `source_address` that a new flow may have.
@@ -178,6 +196,23 @@ impl UdpSources {
         })
     }
 
+    /// Saves the ports that the first flows to `destination` will get, so that they wait for no sync.
+    pub fn prepare_pool(
+        &self,
+        source_address: IpAddr,
+        destination: SocketAddr,
+    ) -> Result<(), PortError> {
+        let (_, pool) = self.find_pool(source_address, destination)?;
+        let ports = pool.select_next_ports(&self.list_usable_ports(pool.key))?;
+        let is_saved = || {
+            ports
+                .first()
+                .is_none_or(|port| pool.get_saved_owner(*port).is_some())
+        };
+        self.wait_for_save(is_saved, SAVE_TIMEOUT);
+        Ok(())
+    }
+
     /// Opens a socket for a flow to `destination`. For an unspecified `source_address`, the kernel
     /// chooses. Unless `is_configured` holds, another loopback address may replace it.
     pub fn open_source(
@@ -187,18 +222,21 @@ impl UdpSources {
         is_configured: bool,
         mut destination: SocketAddr,
     ) -> Result<UdpSource, PortError> {
-        // This keeps the scope of a link-local destination.
-        let mut source = destination;
-        source.set_ip(find_local_address(source_address, destination)?);
-        let pool = self.open_pool(PoolKey::new(source.ip(), destination.port()))?;
+        let (source, pool) = self.find_pool(source_address, destination)?;
         let vehicle = Owner::from_name(vehicle_name);
         let bind = |pool: &Arc<Pool>, source, set| {
             pool.bind_socket(source, set, &self.list_ports(pool.key, set), vehicle)
         };
         let mut claim = bind(&pool, source, PortSet::Recorded)?;
-        if !self.wait_for_save(&claim.port) {
+        let needs_record = read_time_s() < pool.read_unrecorded_reply_time_s()?;
+        let max_delay = match needs_record {
+            true => SAVE_TIMEOUT,
+            false => MAX_SAVE_DELAY,
+        };
+        if !self.wait_for_save(|| claim.port.is_saved(), max_delay) {
             drop(claim);
-            claim = match source.is_ipv4() && destination.ip().is_loopback() && !is_configured {
+            let is_local = source.is_ipv4() && destination.ip().is_loopback() && !is_configured;
+            claim = match is_local && needs_record {
                 true => {
                     let pool = self.get_private_pool(destination.port());
                     bind(
@@ -263,30 +301,41 @@ impl UdpSources {
         warnings
     }
 
-    /// Returns whether the disk has the claim of `port`, or is only slow. Most ports are saved in advance.
-    fn wait_for_save(&self, port: &PortLease) -> bool {
+    /// Returns the last result of `is_saved`. Most ports are saved in advance. `max_delay`
+    /// counts from the start of a running save, so a hung disk does not delay each flow again.
+    fn wait_for_save(&self, is_saved: impl Fn() -> bool, max_delay: Duration) -> bool {
         let _ = self.claims.try_send(());
-        if port.is_saved() {
+        if is_saved() {
             return true;
         }
         let mut state = self.save_state.lock().unwrap();
-        let timeout = MAX_SAVE_DELAY.saturating_sub(
+        let timeout = max_delay.saturating_sub(
             state
                 .start_time
                 .map_or(Duration::ZERO, |time| time.elapsed()),
         );
         state.waiter_count += 1;
         self.save_state_change.notify_all();
-        let is_pending = |state: &mut SaveState| state.error.is_none() && !port.is_saved();
+        let is_pending = |state: &mut SaveState| state.error.is_none() && !is_saved();
         let (mut state, _) = (self
             .save_state_change
             .wait_timeout_while(state, timeout, is_pending))
         .unwrap();
         state.waiter_count -= 1;
-        let has_failed = state.find_failure().is_some();
-        drop(state);
-        // On a busy host, the recorder may not have run yet.
-        port.is_saved() || (!has_failed && access(&self.state_directory, Access::WRITE_OK).is_ok())
+        is_saved()
+    }
+
+    /// Returns the source of a flow to `destination`, whose port is not chosen yet, and its pool.
+    fn find_pool(
+        &self,
+        source_address: IpAddr,
+        destination: SocketAddr,
+    ) -> Result<(SocketAddr, Arc<Pool>), PortError> {
+        // This keeps the scope of a link-local destination.
+        let mut source = destination;
+        source.set_ip(find_local_address(source_address, destination)?);
+        let pool = self.open_pool(PoolKey::new(source.ip(), destination.port()))?;
+        Ok((source, pool))
     }
 
     /// The ports of a random address in 127.128.0.0/9, which needs no record because no earlier
@@ -343,11 +392,11 @@ impl UdpSources {
 
     /// After a reboot this process may start first, so it records the other processes' ports too.
     fn open_pools_of_other_processes(&self) {
-        if self.service_ports.lock().unwrap().is_empty() {
+        if self.services.lock().unwrap().is_empty() {
             return;
         }
         for key in list_shared_pools(&self.table_name_prefix) {
-            if self.is_service_port(key.service_port) {
+            if (self.services.lock().unwrap().iter()).any(|service| service.may_use_pool(key)) {
                 // The next pass of the recorder tries again.
                 let _ = self.open_pool(key);
             }
@@ -375,8 +424,9 @@ impl UdpSources {
             ports = spare_ports;
         }
         // The flows of a service that a reload has removed must still not send to themselves.
-        for port in (self.service_ports.lock().unwrap().iter()).chain([&key.service_port]) {
-            if let Ok(index) = ports.binary_search(port) {
+        let services = self.services.lock().unwrap();
+        for port in (services.iter().map(|service| service.port)).chain([key.service_port]) {
+            if let Ok(index) = ports.binary_search(&port) {
                 ports.remove(index);
             }
         }
@@ -409,7 +459,10 @@ mod tests {
     fn the_port_of_another_service_is_no_candidate() {
         let (directory, ports) = (tempfile::tempdir().unwrap(), list_ephemeral_ports());
         let sources = UdpSources::open(directory.path(), 0);
-        sources.set_service_ports(vec![ports[1]]);
+        sources.set_services(vec![UdpService {
+            port: ports[1],
+            source_addresses: Vec::new(),
+        }]);
         let key = PoolKey::new([127, 0, 0, 1].into(), ports[0]);
         assert_eq!(sources.list_usable_ports(key), ports[2..]);
     }

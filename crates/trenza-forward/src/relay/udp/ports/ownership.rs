@@ -19,8 +19,8 @@ const GUARANTEED_PORT_COUNT: usize = 4;
 /// The shared part, in eighths of a pool. The rest of Linux's default range of 28,232 ports holds
 /// the guaranteed ports of 2,646 vehicles.
 const SHARED_EIGHTHS: usize = 5;
-/// How many ports [`Allocator::list_next_ports`] names in advance.
-const NEXT_PORT_COUNT: usize = 256;
+/// How many ports [`Allocator::list_next_ports`] names in advance: one for each source of a forward.
+const NEXT_PORT_COUNT: usize = 1024;
 /// Ranking the free ports takes a millisecond, so one ranking serves many flows.
 const QUEUE_LENGTH: usize = 4 * NEXT_PORT_COUNT;
 
@@ -231,15 +231,21 @@ impl Allocator {
             return Ok(claim);
         }
         pool.check_share(vehicle)?;
-        if self.queue.len() < 2 * NEXT_PORT_COUNT {
-            self.fill_queue(pool, rng);
-        }
+        self.refill_queue(pool, rng);
         let claim = self.drain_queue(pool, &mut claim_port).or_else(|| {
             self.fill_queue(pool, rng);
             self.drain_queue(pool, &mut claim_port)
         });
         self.queue.truncate(QUEUE_LENGTH);
         claim.ok_or(PortShortage::PoolExhausted)
+    }
+
+    /// Makes [`list_next_ports`](Self::list_next_ports) complete, also after the next claims.
+    pub fn refill_queue(&mut self, pool: &PoolView, rng: &mut impl Rng) {
+        if self.queue.len() < 2 * NEXT_PORT_COUNT {
+            self.fill_queue(pool, rng);
+            self.queue.truncate(QUEUE_LENGTH);
+        }
     }
 
     /// The free ports that the next flows will get. They are saved in advance, so that those flows

@@ -120,6 +120,25 @@ impl Pool {
         Ok(PoolView { now_s, entries })
     }
 
+    /// From this time, no datagram for an unrecorded port can be for its owner in an earlier boot.
+    pub fn read_unrecorded_reply_time_s(&self) -> io::Result<u64> {
+        Ok(self.table.read_or_create_start_time(read_time_s())? + OWNERSHIP_TIME_S)
+    }
+
+    /// Chooses the ports of the next flows without a claim, so that the next save has them.
+    pub fn select_next_ports(&self, usable_ports: &[u16]) -> io::Result<Vec<u16>> {
+        let view = self.read_view(usable_ports)?;
+        let allocator = &mut self.state.lock().unwrap().allocators[PortSet::Recorded as usize];
+        allocator.refill_queue(&view, &mut rand::rng());
+        self.table.change_version()?;
+        Ok(allocator.list_next_ports(&view))
+    }
+
+    /// The owner that `port` would have after a reboot.
+    pub fn get_saved_owner(&self, port: u16) -> Option<Owner> {
+        self.saved_owners.lock().unwrap().get(&port).copied()
+    }
+
     /// Returns what the next save has to record: the owned ports, and those that flows will get next.
     pub fn begin_save(&self, usable_ports: &[u16]) -> io::Result<HashMap<u16, Entry>> {
         // A claim is thus either in the result, or checked against what this save leaves.
@@ -177,9 +196,7 @@ impl Pool {
     ) -> io::Result<PortLease> {
         let reply_time_s = match set {
             PortSet::Recorded => 0,
-            PortSet::Unrecorded => {
-                self.table.read_or_create_start_time(read_time_s())? + OWNERSHIP_TIME_S
-            }
+            PortSet::Unrecorded => self.read_unrecorded_reply_time_s()?,
         };
         self.table.write_entry(port, Entry::new_open(owner))?;
         Ok(PortLease {
@@ -195,9 +212,8 @@ impl Pool {
 impl PortLease {
     /// Whether no other vehicle would get the port after a reboot.
     pub fn is_saved(&self) -> bool {
-        let saved_owners = self.pool.saved_owners.lock().unwrap();
-        (saved_owners.get(&self.port))
-            .is_some_and(|owner| [self.owner, Owner::UNKNOWN].contains(owner))
+        (self.pool.get_saved_owner(self.port))
+            .is_some_and(|owner| [self.owner, Owner::UNKNOWN].contains(&owner))
     }
 
     /// Whether a datagram for the port is certain to be for this vehicle.

@@ -106,6 +106,10 @@ impl Table {
         self.write_word(port.into(), entry.free_time_s)?;
         let owner = entry.owner.to_bits() ^ entry.free_time_s;
         self.write_word(OWNERS_INDEX + usize::from(port), owner)?;
+        self.change_version()
+    }
+
+    pub fn change_version(&self) -> io::Result<()> {
         self.write_word(VERSION_INDEX, rand::random())
     }
 
