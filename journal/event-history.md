@@ -22,3 +22,15 @@ Apart from the tests' results, the choices below rest on reasoning: the rejected
 - The class in a `control` request becomes the default of the gateway's whole connection. Events therefore name their class in their own messages.
 - A dying link first looks slow, and then the backlog's delivery does. A condition is a cause only if it lasts 1.5 s, or is the longest.
 - Every class may use a backup link when no regular one works. The sender resets its stream as soon as no regular link's answers are timely.
+
+## A gateway's crash was recorded as the failure of every link
+
+A link's state was that of its route to the gateway in use. After a crash, both links were `failed` for 1.8 to 2.5 s, while the standby answered on them.
+
+| Option | Result |
+| --- | --- |
+| Describe a link by its best route to any gateway | Not built: an idle standby's route stays healthy long after its link has died |
+| Record a failure only once it has lasted 5 s | Not built: it hides every short outage |
+| Keep the link `suspect` until its gateway answers on another link, or the standby fails on this one too | Kept. A real failure appears one sample later, or in a total outage when the standby's probe fails |
+
+Without a standby, a silent gateway and silent links give the vehicle the same packets. The event then says what was measured: "no answer from the gateway".

@@ -3,6 +3,7 @@
 //! Invariant: the endpoint has the configured links, and one that has reached its `monthly_limit` carries no
 //! class but `realtime`. The limit is judged in memory, so it does not depend on the state directory.
 
+mod failure;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use trenza_wire::status::{
     AgentLinkStatus, BillingStatus, LinkState, LinkStatus, LinkUsage, MonthlyUsage,
 };
 
+use self::failure::{FailureRecord, RouteSample};
 use self::usage::{Calendar, UsageMeter};
 use crate::config::{AgentConfig, LinkConfig, Name};
 
@@ -54,8 +56,7 @@ struct LinkRecord {
     /// The endpoint's totals when they were last counted.
     traffic: InterfaceTraffic,
     billing: BillingStatus,
-    /// Whether the link has failed and not answered since.
-    has_failed: bool,
+    failure: FailureRecord,
 }
 
 /// The endpoint's configuration of `links`. It gets the rank of each cost, since only their order matters.
@@ -248,9 +249,8 @@ impl Links {
         let mut state = self.state.lock().unwrap();
         let links = state.links.iter_mut().zip(self.endpoint.interfaces());
         Vec::from_iter(links.enumerate().map(|(index, (link, interface))| {
-            let stats = link_stats.iter();
-            let stats = stats.filter(|stats| usize::from(stats.route.interface.0) == index);
-            link.describe(interface, stats)
+            let is_own = |stats: &LinkStats| usize::from(stats.route.interface.0) == index;
+            link.describe(interface, link_stats, is_own)
         }))
     }
 }
@@ -262,15 +262,15 @@ impl Link {
         self.transport.classes.iter().filter(is_allowed).collect()
     }
 
-    /// An interface has `stats` for each gateway that it has reached; the best in use describes it.
-    fn describe<'a>(
+    /// `link_stats` are those of all links. This one has some for each gateway that it has reached;
+    /// the best in use describes it.
+    fn describe(
         &mut self,
         interface: InterfaceStatus,
-        stats: impl Iterator<Item = &'a LinkStats> + Clone,
+        link_stats: &[LinkStats],
+        is_own: impl Fn(&LinkStats) -> bool,
     ) -> AgentLinkStatus {
-        let has_failed = self.record.has_failed
-            || (stats.clone()).any(|stats| stats.health == trenza::LinkHealth::Failed);
-        let mut link = stats
+        let mut link = (link_stats.iter().filter(|stats| is_own(stats)))
             .max_by_key(|stats| {
                 (
                     stats.path_count > 0,
@@ -283,13 +283,9 @@ impl Link {
         if interface.local_addresses.is_empty() {
             link.state = LinkState::Down;
         }
-        // The transport's state starts anew for each gateway, but a move repairs no link.
-        if link.state == LinkState::Unproven && has_failed {
-            link.state = LinkState::Failed;
-        }
-        if link.state != LinkState::Idle {
-            self.record.has_failed = link.state == LinkState::Failed;
-        }
+        let routes = (link_stats.iter()).map(|stats| RouteSample::new(stats, is_own(stats)));
+        let routes = Vec::from_iter(routes);
+        link.state = (self.record.failure).judge_state(Instant::now(), link.state, &routes);
         AgentLinkStatus {
             name: self.config.name.clone(),
             local_addresses: interface.local_addresses,

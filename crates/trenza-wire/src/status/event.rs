@@ -241,7 +241,9 @@ impl fmt::Display for Event {
             } => match (gateway, session) {
                 (None, _) => format!("{name} has no gateway"),
                 (Some(gateway), Some(SessionState::Pending)) => {
-                    format!("{name} through {gateway}, which reaches no connector")
+                    format!(
+                        "{name} through {gateway}, which has not confirmed a route to the service"
+                    )
                 }
                 (Some(gateway), Some(SessionState::Resumable)) => {
                     format!("{name} through {gateway} and a connector")

@@ -1,6 +1,7 @@
 //! A fault is either no stall, or a stall with its own cause.
 
 use serde_json::json;
+use trenza_emulator::LinkConfig;
 
 use super::events::{list_events, select_events, wait_for_event};
 use super::measured_feed::{MeasuredFeed, Route};
@@ -8,7 +9,8 @@ use super::*;
 
 const FAULT_DURATION: Duration = Duration::from_secs(7);
 
-/// Asserts that the stalls which `inject_fault` brings about have only `allowed_causes`.
+/// Asserts that the stalls which `inject_fault` brings about have only `allowed_causes`, and that
+/// links are recorded as failed exactly if `no_link` is among those.
 #[track_caller]
 fn assert_causes(
     route: Route,
@@ -29,6 +31,12 @@ fn assert_causes(
     for event in &events {
         println!("{} {}", event["time_ms"], event["description"]);
     }
+    let failures = select_events(&events, &json!({"type": "link", "state": "failed"}));
+    assert_eq!(
+        !failures.is_empty(),
+        allowed_causes.contains(&"no_link"),
+        "{failures:#?}"
+    );
     for stall in select_events(&events, &json!({"type": "stall"})) {
         let later_causes = stall["later_causes"].as_array().into_iter().flatten();
         for cause in later_causes.chain([&stall["cause"]]) {
@@ -105,6 +113,28 @@ fn an_outage_without_data_is_blamed_on_the_links() {
         assert!(
             stall["cause"] == "no_link" && stall["later_causes"][0].is_null(),
             "{stall}"
+        );
+    }
+}
+
+/// On these links, a sample precedes the gateway's answer to the request for a session.
+#[test]
+fn the_events_of_a_direct_feed_mention_no_connector() {
+    let mut feed = MeasuredFeed::start(Route::DIRECT_TCP, 7, |_| {});
+    feed.testbed.agents[0].kill();
+    let config = LinkConfig::new(10_000_000, 10_000_000, Duration::from_millis(300));
+    for link_index in 0..2 {
+        (feed.testbed.network).update_link(0, link_index, |link, now| {
+            link.set_config(now, config.clone())
+        });
+    }
+    feed.testbed.agents[0].start().unwrap();
+    let agent = &feed.testbed.agents[0];
+    wait_for_event(agent, json!({"type": "route", "session": "pending"}));
+    for event in select_events(&list_events(agent, &[]), &json!({"type": "route"})) {
+        assert!(
+            !event["description"].to_string().contains("connector"),
+            "{event}"
         );
     }
 }
