@@ -91,3 +91,9 @@ With every link at its monthly limit, or only a satellite link for `realtime`, a
 | **One packet of each unbound flow travels as `realtime`, with backoff and at most four a second** | Chosen. A new feed connects in 0.09 to 0.13 s |
 
 Only the last was built. It lets up to four packets a second of other classes onto such a link during a scan, and about two a minute for one barred flow.
+
+## Drops in a feed's backlog
+
+After 11 s without coverage, a feed's backlog on the satellite link looked like a standing queue, and CoDel dropped a segment. TCP's timeout had grown to the outage's length by then, so an independent test saw
+a feed stall for 17 s, 10 s of it on healthy modems. A `realtime` TCP flow is now only marked, if it uses ECN. Its own window and the streams' budget limit its queue, as they do for a forward.
+In two alternating runs of four vehicles each, the longest wait fell from 3.2 to 2.1 s, against a bound of 2.95. A higher threshold for drops was not tried, since a longer outage passes any threshold.

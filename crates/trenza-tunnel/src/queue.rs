@@ -142,10 +142,12 @@ impl<S: DatagramStream> Queue<S> {
         let is_signalled = (tcp.is_none() || sequence.1 > 0 && !is_retransmission)
             && self.held_bytes >= MIN_SIGNAL_BYTES
             && self.codel.take_signal(now, path.rtt);
+        // A feed cannot slow down, and after an outage TCP's timeout would repair a loss only as late again.
+        let is_lossless = self.class == Class::Realtime && tcp.is_some();
         let mut first_segment = 0;
         if is_signalled && packet.mark_congestion() {
             self.counters.marked_count.fetch_add(1, Relaxed);
-        } else if is_signalled {
+        } else if is_signalled && !is_lossless {
             self.counters.record_drop(DropReason::Congestion);
             first_segment = 1;
         }

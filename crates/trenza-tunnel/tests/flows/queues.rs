@@ -167,3 +167,19 @@ fn a_flow_that_takes_over_a_busy_stream_gets_the_signal_whatever_its_sequence_nu
     });
     assert!(testbed.hubs[0].hub.get_stats().dropped.congestion > 0);
 }
+
+#[test]
+fn a_backlog_costs_a_realtime_tcp_flow_no_segment() {
+    for (port, is_lossless) in [(FEED_PORT, true), (BULK_PORT, false)] {
+        let mut testbed = Testbed::new(&[build_link(256, 60, 0.0)], 60, 1, 0);
+        let ends = list_hosts()[0].uplink(5000, port);
+        // 400 kbit/s for 10 s.
+        for index in 0..500 {
+            testbed.send_packet(true, &ends.build_segment(index * 1000, &[0; 1000]));
+            testbed.run_for(Duration::from_millis(20), |_| {});
+        }
+        testbed.run_for(Duration::from_secs(20), |_| {});
+        let delivered_count = testbed.take_packets(true).len();
+        assert_eq!(delivered_count == 500, is_lossless, "{delivered_count}");
+    }
+}
