@@ -14,6 +14,9 @@ ENTRIES = [
     create_regression("messages.check_message_at_stop_of_third_gateway"),
     create_regression("messages.check_message_for_unreachable_gateway"),
     create_regression("messages.check_message_at_crash_of_whole_backend"),
+    create_regression("messages.check_order_of_refused_messages"),
+    create_regression("messages.check_order_of_refused_messages_at_connector"),
+    create_regression("messages.check_descriptors_of_refused_messages"),
 ]
 # fmt: on
 

@@ -12,6 +12,7 @@ from testbed import (
     Daemon,
     Service,
     Testbed,
+    add_filter_rule,
     drop_packets,
     require_condition,
     run_shell,
@@ -242,3 +243,52 @@ def check_message_at_crash_of_whole_backend(has_trigger: bool) -> None:
         lambda: len(received) + get_forward_status(agent)["dropped_message_count"] == 1,
         10,
     ), "the message has neither arrived nor been counted"
+
+
+def check_order_of_refused_messages(
+    has_trigger: bool, has_connector: bool = False
+) -> None:
+    """Messages that a service has refused, and those that follow them, reach it in their order."""
+    service = RECORDS._replace(has_connector=has_connector)
+    testbed = Testbed([service])
+    agent, expected = testbed.start_agent([Link(40)]), []
+    rule = f"ip daddr {SERVICE_HOST} tcp dport {service.port} reject with tcp reset"
+    if has_trigger:
+        add_filter_rule("input", rule)
+    received = serve_messages(testbed, service)
+    for index in range(150):
+        if index == 50:
+            run_shell("nft flush ruleset")
+        expected.append(b"%d" % index)
+        send_message(expected[-1])
+        time.sleep(0.05)
+    assert_delivery(agent, received, expected)
+    assert received == expected, f"the order is {b' '.join(received).decode()}"
+
+
+def check_order_of_refused_messages_at_connector(has_trigger: bool) -> None:
+    """Likewise behind a connector."""
+    check_order_of_refused_messages(has_trigger, has_connector=True)
+
+
+def check_descriptors_of_refused_messages(has_trigger: bool) -> None:
+    """More refused messages than the agent has descriptors leave some for another forward, and all arrive."""
+    other = Service(7002)
+    testbed = Testbed([RECORDS, other])
+    agent = testbed.create_agent([Link(40)])
+    agent.prefix = ["prlimit", "--nofile=1024"]
+    agent.start_process()
+    require_condition(agent.is_connected, "connection of the agent")
+    rule = f"ip daddr {SERVICE_HOST} tcp dport {RECORDS.port} reject with tcp reset"
+    add_filter_rule("input", rule)
+    expected = [b"%d" % index for index in range(1200 if has_trigger else 100)]
+    for message in expected:
+        send_message(message)
+    time.sleep(3)
+    try:
+        _connections = [testbed.open_connection(other, timeout_s=10) for _ in range(50)]
+    except OSError as error:
+        raise AssertionError(f"the other forward has failed: {error!r}") from None
+    received = serve_messages(testbed)
+    run_shell("nft flush ruleset")
+    assert_delivery(agent, received, expected)

@@ -1,9 +1,11 @@
 //! A `[[forwards]]` entry: a local listener whose traffic goes to one service.
 
 mod coverage;
+mod descriptor_share;
 mod drain;
 mod feed;
 mod message;
+mod message_queue;
 mod resumable;
 mod service_state;
 mod tcp;
@@ -26,7 +28,7 @@ use trenza_wire::status::ForwardStatus;
 
 pub use self::feed::FeedSample;
 use self::feed::FeedState;
-use self::message::MessageQueue;
+use self::message_queue::MessageQueue;
 use self::service_state::ServiceStates;
 use super::dialer::{Dialer, Dialers};
 use super::failover::Failover;

@@ -25,13 +25,26 @@ pub struct OpenPosition {
 impl OpenOrder {
     pub fn take_position(&mut self) -> OpenPosition {
         self.next_index += 1;
-        let (wakers, index) = (Arc::clone(&self.wakers), self.next_index);
+        self.insert_position(self.next_index)
+    }
+
+    /// For a caller that numbers the positions itself. No other one may have `index`.
+    pub fn insert_position(&self, index: u64) -> OpenPosition {
+        let wakers = Arc::clone(&self.wakers);
         wakers.lock().unwrap().insert(index, None);
         OpenPosition { wakers, index }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.wakers.lock().unwrap().is_empty()
     }
 }
 
 impl OpenPosition {
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
     pub fn wait_for_turn(&self) -> impl Future<Output = ()> {
         poll_fn(|context| {
             let mut wakers = self.wakers.lock().unwrap();

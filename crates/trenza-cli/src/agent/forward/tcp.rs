@@ -1,5 +1,6 @@
 //! The connections of a `tcp_listen` forward, from their accept until they have a stream.
 
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -14,9 +15,11 @@ use trenza_linux::listener::accept_with_retry;
 use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request};
 
 use super::Forward;
+use super::descriptor_share::DescriptorShare;
 use super::drain::close_listener;
 use super::feed::FeedFlow;
 use super::message::{Exposure, Failure};
+use super::message_queue::KeptMessage;
 use crate::agent::dialer::ACQUIRE_TIMEOUT;
 
 /// A gateway's initial receive window for a stream, which grows only once a service reads.
@@ -25,14 +28,17 @@ const PLAIN_STREAM_WINDOW: u64 = 512 << 10;
 impl Forward {
     pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
         let (budget, mut clients) = (PollBudget::default(), ClientTable::default());
-        let mut order = OpenOrder::default();
-        let mut serve_client = |(stream, client)| {
+        let (mut order, priority) = (OpenOrder::default(), self.config.class.into());
+        let mut serve_client = |clients: &mut ClientTable, (stream, client)| {
             let socket = clients.add_socket(stream, client, &self.counters);
             let (forward, position) = (Arc::clone(&self), order.take_position());
+            let queue_position = self.messages.join_kept_messages(position.index());
+            forward.counters.record_open();
             tokio::spawn(budget.limit_future(async move {
-                forward.counters.record_open();
                 let feed_flow = forward.track_tcp_flow(&socket.stream);
-                let result = forward.relay_tcp(&socket, &feed_flow, position).await;
+                let result = forward
+                    .relay_tcp(&socket, &feed_flow, position, queue_position)
+                    .await;
                 feed_flow.record_result(&result);
                 let result = result.map_err(Refusal::decode).inspect_err(|error| {
                     socket.report_dropped_message(forward.config.service.as_str(), error);
@@ -40,15 +46,23 @@ impl Forward {
                 forward.record_close(client, result);
             }));
         };
-        let accept = async || {
-            self.messages.wait_for_room().await;
-            accept_with_retry(self.config.class.into(), || listener.accept()).await
+        let mut share = DescriptorShare::new(priority);
+        let accept_clients = async {
+            loop {
+                self.messages.wait_for_room().await;
+                let client = accept_with_retry(priority, || listener.accept()).await;
+                let descriptor = client.0.as_raw_fd();
+                serve_client(&mut clients, client);
+                share
+                    .wait_for_room(descriptor, &clients, &self.counters)
+                    .await;
+            }
         };
-        while let Some(client) = self.drain.run_until_cancelled(accept()).await {
-            serve_client(client);
-        }
+        self.drain.run_until_cancelled(accept_clients).await;
         // A stopping agent must refuse a client, which could otherwise write and close unaware.
-        close_listener(listener).into_iter().for_each(serve_client);
+        for client in close_listener(listener) {
+            serve_client(&mut clients, client);
+        }
         self.wait_for_messages(&clients).await;
     }
 
@@ -57,26 +71,32 @@ impl Forward {
         socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
         position: OpenPosition,
+        mut queue_position: Option<OpenPosition>,
     ) -> Result<()> {
-        let Err(failure) = self
-            .relay_on_stream(socket, feed_flow, Some(position))
-            .await
-        else {
+        let index = position.index();
+        let attempt = async {
+            if queue_position.is_some() {
+                Box::pin(self.check_new_message(socket)).await?;
+                queue_position = None;
+            }
+            self.relay_on_stream(socket, feed_flow, position).await
+        };
+        let Err(failure) = attempt.await else {
             return Ok(());
         };
+        let message = KeptMessage::new(&self.messages, index, queue_position);
+        let relay = |position| self.relay_on_stream(socket, feed_flow, position);
         // Boxed so that the task of an idle connection keeps no room for it.
-        Box::pin(self.repeat_message(socket, feed_flow, failure, || {
-            self.relay_on_stream(socket, feed_flow, None)
-        }))
-        .await
+        Box::pin(self.repeat_message(socket, feed_flow, message, failure, relay)).await
     }
 
     async fn relay_on_stream(
         &self,
         socket: &Arc<ProgramSocket>,
         feed_flow: &FeedFlow<'_>,
-        mut position: Option<OpenPosition>,
+        position: OpenPosition,
     ) -> Result<(), Failure> {
+        let mut position = Some(position);
         // Boxed so that the task of an idle connection does not keep room for these futures.
         Box::pin(self.run_until_abort(socket, self.wait_for_coverage())).await?;
         let mut session = Box::pin(self.wait_for_route(socket, || self.find_session())).await?;
