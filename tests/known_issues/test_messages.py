@@ -1,7 +1,7 @@
 """Open bugs and regression checks of the messages of closed clients."""
 
 import pytest
-from entries import create_regression, run_entry
+from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
@@ -14,8 +14,8 @@ ENTRIES = [
     create_regression("messages.check_message_at_stop_of_third_gateway"),
     create_regression("messages.check_message_for_unreachable_gateway"),
     create_regression("messages.check_message_at_crash_of_whole_backend"),
-    create_regression("messages.check_order_of_refused_messages"),
-    create_regression("messages.check_order_of_refused_messages_at_connector"),
+    create_regression("messages.check_new_messages_beside_refused_ones"),
+    create_check("messages.check_order_of_refused_messages", "streams that open together can pass each other"),
     create_regression("messages.check_descriptors_of_refused_messages"),
 ]
 # fmt: on

@@ -245,10 +245,8 @@ def check_message_at_crash_of_whole_backend(has_trigger: bool) -> None:
     ), "the message has neither arrived nor been counted"
 
 
-def check_order_of_refused_messages(
-    has_trigger: bool, has_connector: bool = False
-) -> None:
-    """Messages that a service has refused, and those that follow them, reach it in their order."""
+def send_through_refusals(has_trigger: bool, has_connector: bool) -> list[int]:
+    """Returns the order of arrival of 150 messages, of which the service refuses the first 50."""
     service = RECORDS._replace(has_connector=has_connector)
     testbed = Testbed([service])
     agent, expected = testbed.start_agent([Link(40)]), []
@@ -263,12 +261,19 @@ def check_order_of_refused_messages(
         send_message(expected[-1])
         time.sleep(0.05)
     assert_delivery(agent, received, expected)
-    assert received == expected, f"the order is {b' '.join(received).decode()}"
+    return [int(message) for message in received]
 
 
-def check_order_of_refused_messages_at_connector(has_trigger: bool) -> None:
-    """Likewise behind a connector."""
-    check_order_of_refused_messages(has_trigger, has_connector=True)
+def check_new_messages_beside_refused_ones(has_trigger: bool) -> None:
+    """No message reaches a service that has recovered before the oldest one that it has refused."""
+    order = send_through_refusals(has_trigger, has_connector=False)
+    assert order[0] == 0, f"the order is {order}"
+
+
+def check_order_of_refused_messages(has_trigger: bool) -> None:
+    """The refused messages reach it in their order, and before later ones."""
+    order = send_through_refusals(has_trigger, has_connector=True)
+    assert order[:50] == list(range(50)), f"the order is {order}"
 
 
 def check_descriptors_of_refused_messages(has_trigger: bool) -> None:

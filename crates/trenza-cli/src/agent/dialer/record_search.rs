@@ -15,7 +15,7 @@ use trenza_wire::protocol::{
 use super::{Dialer, Lease};
 
 /// The longest delay between two dials, or two queries about one stream.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// One for each connection, whose messages share the dials.
 pub struct RecordSearch {
