@@ -30,6 +30,8 @@ pub enum Route {
     Standby,
     /// Dialed only for the last check, since the other two may share a fault.
     Further,
+    /// A former standby that may hear the connector, and so must not leave the inquiry.
+    Replaced,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -154,6 +156,31 @@ impl Inquiry {
         self.gateways.insert(route, gateway);
     }
 
+    /// Call it before the standby is replaced. Returns whether its gateway has become [`Route::Replaced`],
+    /// which it does during a fault that it has not reported, unless that route has a better witness.
+    pub fn retain_standby(&mut self) -> bool {
+        let is_witness = |route| {
+            (self.list_reachable()).any(|(each, gateway)| each == route && !gateway.reports_fault())
+        };
+        let is_needed =
+            self.has_fault() && is_witness(Route::Standby) && !is_witness(Route::Replaced);
+        let standby = is_needed.then(|| self.gateways.remove(&Route::Standby));
+        self.gateways
+            .extend(standby.flatten().map(|each| (Route::Replaced, each)));
+        is_needed
+    }
+
+    /// Whether any gateway reports a fault.
+    pub fn has_fault(&self) -> bool {
+        self.gateways.values().any(Gateway::reports_fault)
+    }
+
+    /// Whether the gateway of [`Route::Replaced`] can no longer prevent a verdict.
+    pub fn is_replaced_obsolete(&self) -> bool {
+        (self.gateways.get(&Route::Replaced))
+            .is_some_and(|each| each.reports_fault() || !self.has_fault())
+    }
+
     /// What the gateway of `route` has last reported.
     pub fn get_state(&self, route: Route) -> Option<ConnectorState> {
         self.gateways.get(&route)?.get_state()
@@ -188,6 +215,12 @@ impl Inquiry {
     }
 
     pub fn record_report(&mut self, now: Instant, route: Route, report: ConnectorReport) {
+        // Each other gateway has had the whole timeout to report this fault, so it may be partial.
+        if report.state == (ConnectorState::Silent { failover_in_ms: 0 }) && !self.has_fault() {
+            (self.gateways.values_mut())
+                .filter(|each| each.get_state() == Some(ConnectorState::Answering))
+                .for_each(|each| each.answer_timeout = MAX_ANSWER_TIMEOUT);
+        }
         let Some(gateway) = self.gateways.get_mut(&route) else {
             return;
         };
@@ -296,7 +329,7 @@ impl Inquiry {
 
     /// Returns since when the goal has applied, if there is one.
     fn update_goal(&mut self, now: Instant) -> Option<Instant> {
-        if !self.gateways.values().any(Gateway::reports_fault) {
+        if !self.has_fault() {
             // A replaced gateway leaves a moment without a report of the fault.
             self.is_fault_partial &= self.gateways.len() < 2
                 || (self.gateways.values()).any(|gateway| gateway.report.is_none());

@@ -82,6 +82,7 @@ impl WatchTask {
                 |each: &Connection| each.is_draining() || each.close_reason().is_some();
             // A replaced standby may be the only gateway that answers, so an active inquiry keeps it.
             if standby.as_ref().is_some_and(is_draining) && !self.inquiry.is_active() {
+                self.retain_standby();
                 self.set_gateway(Route::Standby, None);
             }
             let standby = standby.filter(|each| !is_draining(each));
@@ -100,9 +101,13 @@ impl WatchTask {
                     self.set_gateway(Route::Primary, connection);
                 }
                 Some(new) = wait_for_standby => if new.is_some() {
+                    self.retain_standby();
                     self.set_gateway(Route::Standby, new);
                 },
                 Some(()) = async { sleep_until(wake_time?).await; Some(()) } => {}
+            }
+            if self.inquiry.is_replaced_obsolete() {
+                self.set_gateway(Route::Replaced, None);
             }
             let reports = (self.gateways.iter()).filter_map(|(route, each)| {
                 Some((each.connection.clone(), self.inquiry.get_state(*route)?))
@@ -125,6 +130,14 @@ impl WatchTask {
         }
     }
 
+    fn retain_standby(&mut self) {
+        if self.inquiry.retain_standby()
+            && let Some(gateway) = self.gateways.remove(&Route::Standby)
+        {
+            self.gateways.insert(Route::Replaced, gateway);
+        }
+    }
+
     fn handle_input(&mut self, input: Input) {
         let (route, connection_id, report) = match input {
             Input::Report(route, connection_id, report) => (route, connection_id, report),
@@ -133,8 +146,12 @@ impl WatchTask {
                 return self.set_gateway(Route::Further, connection);
             }
         };
-        let connection = self.gateways.get(&route).map(|each| &each.connection);
-        let Some(connection) = connection.filter(|each| each.id() == connection_id) else {
+        let find_connection = |route| {
+            let connection = &self.gateways.get(&route)?.connection;
+            (connection.id() == connection_id).then_some((route, connection))
+        };
+        let Some((route, connection)) = find_connection(route).or(find_connection(Route::Replaced))
+        else {
             return;
         };
         debug!(service = %self.failover.service, ?route, ?report, "report on a connector");

@@ -363,3 +363,81 @@ fn the_loss_of_the_gateway_that_hears_the_connector_starts_a_search_and_no_verdi
         }
     }
 }
+
+/// Answers the queries to `routes` with a timed-out silence for `duration`. Returns whether the streams fail.
+fn answer_with_silence(
+    inquiry: &mut Inquiry,
+    now: &mut Instant,
+    routes: &[Route],
+    duration: Duration,
+) -> bool {
+    let (end, mut has_failed) = (*now + duration, false);
+    let report = ConnectorReport {
+        state: ConnectorState::Silent { failover_in_ms: 0 },
+        has_alternative: true,
+        is_answer: true,
+    };
+    while *now < end {
+        for route in routes {
+            inquiry.record_report(*now, *route, report);
+        }
+        while let Some(action) = inquiry.poll_action(*now) {
+            has_failed |= action == Action::Fail;
+        }
+        *now += QUERY_INTERVAL;
+    }
+    has_failed
+}
+
+const ANSWERING: ConnectorReport = ConnectorReport {
+    state: ConnectorState::Answering,
+    has_alternative: false,
+    is_answer: true,
+};
+
+#[test]
+fn a_replaced_standby_that_hears_the_connector_still_prevents_a_verdict() {
+    for has_answered in [false, true] {
+        let (mut now, mut inquiry) = (Instant::now(), Inquiry::new(true));
+        inquiry.add_gateway(now, Route::Primary);
+        inquiry.add_gateway(now, Route::Standby);
+        assert!(!inquiry.retain_standby());
+        answer_with_silence(&mut inquiry, &mut now, &[Route::Primary], QUERY_INTERVAL);
+        if has_answered {
+            inquiry.record_report(now, Route::Standby, ANSWERING);
+        }
+        assert!(inquiry.retain_standby());
+        inquiry.add_gateway(now, Route::Standby);
+        assert!(!inquiry.retain_standby());
+        inquiry.record_report(now, Route::Replaced, ANSWERING);
+        let routes = [Route::Primary, Route::Standby];
+        assert!(!answer_with_silence(
+            &mut inquiry,
+            &mut now,
+            &routes,
+            3 * MAX_ANSWER_TIMEOUT
+        ));
+        assert!(!inquiry.is_replaced_obsolete());
+        assert!(answer_with_silence(
+            &mut inquiry,
+            &mut now,
+            &[Route::Primary, Route::Standby, Route::Replaced],
+            MAX_ANSWER_TIMEOUT
+        ));
+        assert!(inquiry.is_replaced_obsolete());
+    }
+}
+
+#[test]
+fn a_gateway_that_has_not_reported_an_old_fault_gets_the_whole_answer_timeout() {
+    let (mut now, mut inquiry) = (Instant::now(), Inquiry::new(true));
+    inquiry.add_gateway(now, Route::Primary);
+    inquiry.record_report(now, Route::Primary, ANSWERING);
+    assert_eq!(inquiry.poll_action(now), None);
+    now += Duration::from_secs(10);
+    inquiry.add_gateway(now, Route::Standby);
+    let mut run =
+        |duration| answer_with_silence(&mut inquiry, &mut now, &[Route::Standby], duration);
+    assert!(!run(MAX_ANSWER_TIMEOUT));
+    assert!(run(MAX_ANSWER_TIMEOUT));
+}
