@@ -85,12 +85,12 @@ With every link at its monthly limit, or only a satellite link for `realtime`, a
 
 | Option | Why not |
 | --- | --- |
-| The vehicle sends each `realtime` binding to every connector | It misses flows that the backend opens |
+| The vehicle sends each `realtime` binding to every connector | Alone, it misses flows that the backend opens |
 | The connector gets the vehicle's rules | It misses flows whose class comes from the DSCP of the vehicle's packets, and the rules could expire in an outage |
 | Every unbound packet travels as `realtime` | A stream of video or a scan would fill the metered link |
 | **One packet of each unbound flow travels as `realtime`, with backoff and at most four a second** | Chosen. A new feed connects in 0.09 to 0.13 s |
 
-Only the last was built. It lets up to four packets a second of other classes onto such a link during a scan, and about two a minute for one barred flow.
+The last alone let 40 new feeds wait 7.4 s for its rate limit, so the first is built too. The last lets up to four packets a second of other classes onto such a link during a scan, and about two a minute for one barred flow.
 
 ## Drops in a feed's backlog
 

@@ -195,13 +195,26 @@ impl<O: StreamOpener> Pool<O> {
             && let Some(number) =
                 self.select_stream(now, context, packet, Direction::Downlink, dscp)
             && number != arrival_number
-            && let Some(entry) = self.entries.get_mut(&number)
+        {
+            self.send_binding(now, number, &packet.get_flow(Direction::Downlink));
+        }
+    }
+
+    /// Gives the flow of an uplink `packet`, which goes to another hub, a stream for its replies.
+    pub fn announce_flow(&mut self, now: Instant, context: &mut Context<O>, packet: &Packet) {
+        let dscp = packet.headers.dscp();
+        if let Some(number) = self.select_stream(now, context, packet, Direction::Uplink, dscp) {
+            self.send_binding(now, number, &packet.get_flow(Direction::Uplink));
+        }
+    }
+
+    fn send_binding(&mut self, now: Instant, number: u64, flow: &FlowKey) {
+        if let Some(entry) = self.entries.get_mut(&number)
             && (entry.announcement_time).is_none_or(|time| now - time >= RETRY_INTERVAL)
         {
             entry.announcement_time = Some(now);
-            let flow = packet.get_flow(Direction::Downlink);
             let path = &self.paths[entry.queue.class.index()];
-            entry.queue.send_binding(now, path, &flow);
+            entry.queue.send_binding(now, path, flow);
         }
     }
 

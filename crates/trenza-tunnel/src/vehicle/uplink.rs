@@ -226,10 +226,21 @@ impl<O: StreamOpener> Uplink<O> {
 
     /// Returns `packet` if no stream can be opened for it.
     fn try_send<'a>(&mut self, now: Instant, packet: Packet<'a>) -> Option<Packet<'a>> {
-        match self.find_active_index() {
-            Some(index) => self.pools[index].send_packet(now, &mut self.context, packet),
-            None => Some(packet),
+        let Some(index) = self.find_active_index() else {
+            return Some(packet);
+        };
+        // The backend may reply through any hub, and a feed must not wait for that hub's introduction.
+        let flow = packet.get_flow(Direction::Uplink);
+        if self.pools.len() > 1
+            && self.pools[index].find_dscp(&flow).is_none()
+            && self.context.find_class(&flow, packet.headers.dscp()) == Some(Class::Realtime)
+        {
+            let pools = self.pools.iter_mut();
+            for pool in pools.filter(|pool| Some(pool.hub) != self.active_hub) {
+                pool.announce_flow(now, &mut self.context, &packet);
+            }
         }
+        self.pools[index].send_packet(now, &mut self.context, packet)
     }
 
     fn check_active_hub(&mut self, now: Instant) {

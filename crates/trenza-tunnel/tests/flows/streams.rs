@@ -73,9 +73,9 @@ fn realtime_replies_pass_through_another_hub_while_no_other_class_does() {
     testbed.vehicle.set_hubs(testbed.now, &[HubId(0), HubId(1)]);
     testbed.advance(Duration::ZERO);
     testbed.is_delivered = |hub, class| hub == HubId(1) && class == Class::Realtime;
-    // The second flow has its class only from the DSCP of the vehicle's packets.
-    for (port, dscp) in [(FEED_PORT, 0), (80, 46)] {
-        let ends = hosts.uplink(5000, port);
+    // Half of the flows have their class only from the DSCP of the vehicle's packets.
+    for (local_port, (port, dscp)) in (5000..5040).zip([(FEED_PORT, 0), (80, 46)].repeat(20)) {
+        let ends = hosts.uplink(local_port, port);
         assert!(
             testbed
                 .send_uplink(&set_traffic_class(ends.build_udp(b"sample"), dscp << 2))
