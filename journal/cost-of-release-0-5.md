@@ -89,3 +89,12 @@ The same build and machine. Median (worst) of five seeds, or of three in the las
 
 In the last case the gateway takes 55% of the time and the connector 45%. Together they spend 33% in the kernel, 24% in the protocol, 14% on copies and allocation, 13% in the cipher, and under 1% in the tunnel's own code.
 [The payload passes QUIC three times](ip-tunnel-queues.md#cost), in packets of 1,472 bytes, so the goal would need each pass to reach 11 Gbit/s for each core. S3, which is one pass without a relay or a device, reaches 8 to 9 on this machine.
+
+Other traffic, on two links of 10 Mbit/s with 3% loss, beside a feed. These are three seeds of 20 s, with a build without PGO on a busy machine:
+
+| Traffic | Result | The feed's worst age, ms |
+| --- | --- | --- |
+| One BBR upload | 16.2 to 16.7 Mbit/s | 39 to 44 |
+| 200 CUBIC uploads | 18.2 to 18.4 Mbit/s; Jain's index of 0.99 | 39 to 41 |
+| Connections that each fetch 10 kB | Median 75 to 80 ms, worst 205; none failed | 32 to 38 |
+| DNS queries from new ports | Median 33 ms, worst 88; none lost | 32 to 37 |
