@@ -13,7 +13,7 @@ from entries import (
 # fmt: off
 ENTRIES = [
     create_regression("stalls.check_idle_stream_after_loss_of_connector"),
-    create_check("stalls.check_uplink_beside_backlog_of_replies", "the worst age is at the bound"),
+    create_regression("stalls.check_uplink_beside_backlog_of_replies"),
     create_regression("stalls.check_aborts_of_a_barred_class"),
     create_regression("stalls.check_backup_beside_unused_bulk_session"),
     create_regression("stalls.check_idle_stream_at_loss_of_connector"),

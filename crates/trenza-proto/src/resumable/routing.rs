@@ -288,7 +288,11 @@ impl Router {
         }
         let is_answered = old.last_request >= handover.request_time && !old.probe.has_request();
         old.needs_probe |= old.last_request < handover.request_time;
-        is_answered || old.sent_position() <= confirmed_position || now >= handover.deadline
+        // An answer behind the peer's backlog says nothing about this direction, so a feed does not wait for it.
+        is_answered
+            || old.sent_position() <= confirmed_position
+            || now >= handover.deadline
+            || self.uses_standby && old.has_input_backlog(now)
     }
 
     /// The index of an attachment that the primary has replaced in both directions.

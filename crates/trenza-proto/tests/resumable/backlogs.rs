@@ -91,6 +91,15 @@ fn reports_still_pass_the_backlog_of_a_hedged_flow_after_its_expiries() {
 }
 
 #[test]
+fn a_planned_move_does_not_pause_a_feed_behind_its_replies() {
+    let mut testbed = create_testbed(DATAGRAMS, Hedging::Delayed, ACCEPTOR, 80);
+    testbed.network.queue_delay = Duration::from_millis(20);
+    testbed.run_for(Duration::from_secs(60));
+    let age = testbed.stores[ACCEPTOR].worst_age;
+    assert!(age < Duration::from_millis(500), "{age:?}");
+}
+
+#[test]
 fn a_stream_with_a_backlog_leaves_a_drained_gateway() {
     for sending_side in [CLIENT, ACCEPTOR] {
         for hedging in [Hedging::Off, Hedging::Delayed] {

@@ -60,6 +60,8 @@ pub struct Network {
     pub is_metered: bool,
     /// Whether every gateway reports a long input queue.
     pub is_overloaded: bool,
+    /// What the hops report above their minimum RTT.
+    pub queue_delay: Duration,
     /// Whether the gateways refuse every pipe, because they cannot reach the acceptor.
     pub is_acceptor_unreachable: bool,
     /// By gateway, the error with which it refuses every pipe.
@@ -94,6 +96,7 @@ impl Network {
             splits_calls: false,
             is_metered: false,
             is_overloaded: false,
+            queue_delay: Duration::ZERO,
             is_acceptor_unreachable: false,
             refusals: Default::default(),
             is_at_pipe_limit: false,
@@ -293,11 +296,11 @@ impl Pipes<PipeId> for End<'_> {
         let silence = network.now - pipe.last_acknowledgment.0;
         Some(HopStatus {
             overdue_duration: silence.saturating_sub(PROBE_TIMEOUT) * u32::from(is_stopped),
-            queue_delay: Duration::ZERO,
+            queue_delay: network.queue_delay,
             uses_backup: network.is_metered,
             acknowledged_offset: pipe.last_acknowledgment.1,
             silence,
-            rtt: 2 * network.one_way_delay,
+            rtt: 2 * network.one_way_delay + network.queue_delay,
             min_rtt: 2 * network.one_way_delay,
             is_suspected: silence > SUSPICION_DELAY && is_stopped,
             is_overloaded: network.is_overloaded,
