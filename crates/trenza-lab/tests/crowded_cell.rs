@@ -35,6 +35,21 @@ fn feed_stays_fresh_in_a_crowded_cell() {
     });
 }
 
+/// The bytes in flight on the long route become a queue on the short one, which the feed needs 3 s later.
+/// About one vehicle in 300 took that queue for the route's delay.
+#[test]
+fn no_queue_remains_after_a_detour() {
+    [4, 25].into_par_iter().for_each(|seed| {
+        let mut scenario = load_scenario();
+        (scenario.seed, scenario.duration_s, scenario.drain_s) = (seed, 32.0, 2.0);
+        for (fault, times) in scenario.faults.iter_mut().zip([(12.0, 10.0), (25.0, 5.0)]) {
+            (fault.at_s, fault.duration_s) = (times.0, Some(times.1));
+        }
+        scenario.checks.retain(|check| check.window_s.is_none());
+        assert_checks(scenario);
+    });
+}
+
 #[test]
 fn gateway_does_not_take_the_cell_for_its_own_overload() {
     (1..=4).into_par_iter().for_each(|seed| {

@@ -259,7 +259,12 @@ impl Baseline {
 
     /// Whether `rtt` is a new minimum that is far below a settled baseline.
     pub fn is_shorter_route(&self, rtt: f32) -> bool {
-        rtt < self.get_minimum()
+        // After a detour, the long-term minimum still belongs to the route that returns.
+        let minimum = match self.is_erratic() {
+            true => self.minimum,
+            false => self.recent_minimum,
+        };
+        minimum.get().is_some_and(|minimum| rtt < minimum)
             && rtt < SHORTER_ROUTE_SHARE * self.last_measurement.rtt - MAX_JITTER
             && self.sample_count == NOISE_SAMPLE_COUNTS.1
     }
