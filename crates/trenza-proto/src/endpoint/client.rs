@@ -254,6 +254,7 @@ impl Client {
             EndpointEvent::Instance(instance) => {
                 (core.connections).register_instance(&mut core.context, handle, instance);
                 self.identify_gateway(core, gateway, instance);
+                self.drain_predecessors(core, gateway, handle, instance);
             }
             EndpointEvent::InstanceAcknowledged => self.complete_notification(core, gateway),
         }

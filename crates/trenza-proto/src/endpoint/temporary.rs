@@ -33,6 +33,10 @@ impl TemporaryConnections {
         });
     }
 
+    pub(super) fn is_spare(&self, handle: ConnectionHandle) -> bool {
+        (self.0.iter()).any(|entry| entry.is_spare && entry.handle == handle)
+    }
+
     /// Keeps a connection until both ends know each other's instance.
     pub(super) fn add_notification(&mut self, now: Instant, handle: ConnectionHandle) {
         self.0.push(Entry {

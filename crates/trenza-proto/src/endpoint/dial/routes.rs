@@ -11,8 +11,9 @@ use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::directory::Gateways;
 use crate::endpoint::failover::{EchoRequest, compute_silence_deadline};
+use crate::endpoint::standby::STANDBY_DIAL_DURATION;
 use crate::link::{Link, LinkHealth, PeerId};
-use crate::{FourTuple, Instant, InterfaceId};
+use crate::{Class, DialId, FourTuple, Instant, InterfaceId};
 
 /// The order in which one gateway's links are tried. Those of equal stage start together, except
 /// that a healthy link is tried alone.
@@ -137,6 +138,21 @@ impl Client {
                 self.add_attempt(core, position, request.gateway, request.route, Some(rtt));
             }
         }
+    }
+
+    /// Dials `gateway` only on `route`, on which it has replied after `rtt`.
+    pub(in crate::endpoint) fn dial_route(
+        &mut self,
+        core: &mut Core,
+        gateway: PeerId,
+        route: FourTuple,
+        rtt: Duration,
+    ) -> DialId {
+        let deadline = core.context.now + STANDBY_DIAL_DURATION;
+        let targets = Targets::Only([gateway].into_iter().collect());
+        let id = (self.dials).add(Class::Realtime, deadline, Purpose::Search, targets);
+        self.add_attempt(core, self.dials.active.len() - 1, gateway, route, Some(rtt));
+        id
     }
 
     fn add_attempt(

@@ -20,11 +20,11 @@ use crate::{FourTuple, Instant, InterfaceId};
 const PREFIX: &[u8; 13] = b"\x40\xfftrenza echo";
 /// Between two requests on one interface, and between two to one gateway.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(150);
-const GATEWAY_INTERVAL: Duration = Duration::from_millis(400);
+pub(super) const GATEWAY_INTERVAL: Duration = Duration::from_millis(400);
 /// Until then, the first handshakes are still being repeated.
 const START_DELAY: Duration = Duration::from_millis(800);
 /// After a loss of coverage, a connected gateway answers within this time of a reply.
-const DIAL_DELAY: Duration = Duration::from_millis(150);
+pub(super) const DIAL_DELAY: Duration = Duration::from_millis(150);
 /// The same after a sweep, which follows the probes of the connected gateways at once.
 const SWEEP_DIAL_DELAY: Duration = Duration::from_millis(100);
 /// A sweep asks this many gateways.
@@ -34,7 +34,7 @@ const MAX_REPLY_COUNT: usize = 2;
 /// Covers an RTT of about 10 s with two interfaces.
 const MAX_PENDING_REQUESTS: usize = 128;
 
-type Nonce = [u8; 8];
+pub(super) type Nonce = [u8; 8];
 
 #[derive(Clone, Copy)]
 pub(in crate::endpoint) struct EchoRequest {
@@ -210,6 +210,13 @@ impl Client {
     }
 
     fn handle_echo_reply(&mut self, now: Instant, route: FourTuple, nonce: &Nonce) {
+        for gateway in self.directory.list_ids() {
+            if let Some(monitor) = &mut self.gateways[gateway].monitor
+                && monitor.restart_check.handle_reply(now, route, nonce)
+            {
+                return self.request_advance();
+            }
+        }
         let is_answered = |request: &EchoRequest| request.nonce == *nonce && request.route == route;
         if let Some(prober) = &mut self.echo_prober
             && let Some(index) = prober.requests.iter().position(is_answered)

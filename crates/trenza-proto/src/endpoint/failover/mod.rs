@@ -8,6 +8,7 @@
 mod echo;
 mod evidence;
 mod inflow;
+mod restart_check;
 mod search;
 mod shortfall;
 
@@ -20,6 +21,7 @@ use tracing::debug;
 pub(super) use self::echo::{EchoProber, EchoRequest};
 use self::evidence::{Evidence, SLOT_DURATION};
 use self::inflow::InflowMeter;
+use self::restart_check::RestartCheck;
 pub(super) use self::search::Search;
 use self::shortfall::{Shortfall, can_carry_data};
 use super::Core;
@@ -51,6 +53,7 @@ pub(super) struct FailoverMonitor {
     /// Whether an address that may be the gateway's is answering a handshake.
     has_answered_check: bool,
     next_size_check: Instant,
+    restart_check: RestartCheck,
 }
 
 /// What one comparison of a gateway with the others has found.
@@ -126,6 +129,7 @@ impl Client {
                 inflow: Default::default(),
                 has_checked_addresses: false,
                 has_answered_check: false,
+                restart_check: RestartCheck::default(),
             });
             self.repeat_interrupted_check(core, &mut monitor);
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
@@ -136,6 +140,9 @@ impl Client {
                 && !std::mem::replace(&mut monitor.has_checked_addresses, true)
             {
                 self.check_silent_gateway(core, gateway, monitor.start_time);
+            }
+            if shortfall == Shortfall::AllLinks && monitor.has_checked_addresses {
+                deadline = deadline.min(self.advance_restart_check(core, gateway, &mut monitor));
             }
             for class in Class::ALL {
                 monitor.inflow[class.index()].update_sample(
