@@ -1,10 +1,10 @@
 //! What a resumable stream needs to know about the connection of one attachment.
 
 use super::ConnectionRef;
-use crate::StreamId;
 use crate::link::LinkHealth;
 use crate::resumable::HopStatus;
 use crate::scheduler::Ranking;
+use crate::{Instant, StreamId};
 
 impl ConnectionRef<'_> {
     /// The progress of stream `id`, and the link that carries it. `None` once the sending half or
@@ -39,8 +39,12 @@ impl ConnectionRef<'_> {
             })
             .map(|each| each.health.unhealthy_since())
             .filter(|time| permitted().all(|each| !each.health.has_delivered_since(*time)));
+        // The connections to a restarted gateway's successor keep the links healthy.
+        let is_superseded =
+            self.connection.is_draining() && !self.connection.is_peer_alive_since(Instant::ZERO);
+        let superseded_time = is_superseded.then(|| self.connection.last_received());
         Some(HopStatus {
-            overdue_duration: now - overdue_times.min().unwrap_or(now),
+            overdue_duration: now - overdue_times.chain(superseded_time).min().unwrap_or(now),
             queue_delay: (link.rtt.smoothed().min(link.rtt.latest()))
                 .saturating_sub(link.rtt.min()),
             uses_backup: permitted().all(|each| each.policy().backup || !each.is_working()),

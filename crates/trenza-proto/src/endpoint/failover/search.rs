@@ -125,10 +125,11 @@ impl Client {
             let links = links.iter().map(|(_, link)| link);
             links.filter(|link| self.is_primary_or_standby(core, link.peer()))
         };
-        let is_unanswered = |time: Instant| {
+        let is_unanswered = |time: Instant, may_be_rebinding: bool| {
             list_connected().all(|link| {
                 // After a rebinding, a gateway sends a challenge before it acknowledges anything.
-                let is_heard = link.peer() != primary && get_last_activity(link) > time;
+                let is_heard =
+                    may_be_rebinding && link.peer() != primary && get_last_activity(link) > time;
                 !is_heard && !link.health.has_delivered_since(time)
             })
         };
@@ -140,7 +141,10 @@ impl Client {
                 // Only a dense feed has several unanswered packets by then.
                 let is_dense = link.health.has_dense_traffic() && link.queue.carries_realtime(now);
                 let delay = link.probe_timeout() * SPARSE_TIMEOUT_COUNT * u32::from(!is_dense);
-                (is_late(own) && is_unanswered(time)).then(|| time + delay)
+                // A rebinding silences both at once. A gateway that receives nothing keeps sending too.
+                let may_be_rebinding =
+                    !(link.health).has_delivered_since(own.health.unhealthy_since());
+                (is_late(own) && is_unanswered(time, may_be_rebinding)).then(|| time + delay)
             });
         times.fold(Instant::NEVER, Instant::min)
     }
