@@ -1,10 +1,13 @@
 //! What a resumable stream needs to know about the connection of one attachment.
 
 use super::ConnectionRef;
-use crate::link::LinkHealth;
+use crate::link::{Link, LinkHealth};
 use crate::resumable::HopStatus;
 use crate::scheduler::Ranking;
 use crate::{Instant, StreamId};
+
+/// Above this rate, one exchange in ten needs two repairs or more.
+const HEAVY_LOSS_RATE: f32 = 0.15;
 
 impl ConnectionRef<'_> {
     /// The progress of stream `id`, and the link that carries it. `None` once the sending half or
@@ -31,13 +34,13 @@ impl ConnectionRef<'_> {
             peer_links.filter(|each| each.policy().classes.contains(class))
         };
         let overdue_times = permitted()
-            .filter(|each| {
-                matches!(
-                    each.health.state(),
-                    LinkHealth::Suspect | LinkHealth::Failed
-                )
+            .filter_map(|each| match each.health.state() {
+                LinkHealth::Healthy => None,
+                LinkHealth::Suspect | LinkHealth::Failed => Some(each.health.unhealthy_since()),
+                // The link of a restarted interface never fails if its gateway has died in the meantime.
+                LinkHealth::Unproven => Some(each.health.unhealthy_since() + each.probe_timeout())
+                    .filter(|_| !permitted().any(Link::is_working)),
             })
-            .map(|each| each.health.unhealthy_since())
             .filter(|time| permitted().all(|each| !each.health.has_delivered_since(*time)));
         // The connections to a restarted gateway's successor keep the links healthy.
         let is_superseded =
@@ -58,6 +61,7 @@ impl ConnectionRef<'_> {
             is_other_overloaded: (links.iter()).any(|(_, other)| {
                 other.peer() != link.peer() && other.overload.was_recently_severe(now)
             }),
+            has_heavy_loss: link.congestion.loss_rate() > HEAVY_LOSS_RATE,
             is_metered: self.realtime_status().uses_backup,
         })
     }

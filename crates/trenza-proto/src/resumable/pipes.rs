@@ -57,6 +57,8 @@ pub struct HopStatus {
     pub is_metered: bool,
     /// Whether no regular link that permits the pipe's class works.
     pub uses_backup: bool,
+    /// Whether the link loses so many packets that an answer often needs several repairs.
+    pub has_heavy_loss: bool,
 }
 
 /// Calls on reliable byte pipes of type `P`, none of which waits. After a call has moved no bytes,

@@ -298,6 +298,7 @@ impl Pipes<PipeId> for End<'_> {
             overdue_duration: silence.saturating_sub(PROBE_TIMEOUT) * u32::from(is_stopped),
             queue_delay: network.queue_delay,
             uses_backup: network.is_metered,
+            has_heavy_loss: false,
             acknowledged_offset: pipe.last_acknowledgment.1,
             silence,
             rtt: 2 * network.one_way_delay + network.queue_delay,

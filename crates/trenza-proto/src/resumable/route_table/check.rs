@@ -28,7 +28,7 @@ const IDLE_ANSWER_INTERVAL: Duration = Duration::from_millis(800);
 /// after an outage of the links both recover at about the same time.
 const GRACE_PERIOD: RangeInclusive<Duration> =
     Duration::from_millis(60)..=Duration::from_millis(300);
-/// The grace period of a slow route, in which a queue can drain.
+/// The grace period of a slow route, in which a queue can drain, and of an answer that heavy loss delays.
 const QUEUE_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// How long a silence, and any other fault, must last before a gateway that reports a queue is probed.
 /// A stream would gain little there, and the probes of a fleet would prolong the queue.
@@ -252,6 +252,11 @@ impl RouteCheck {
                     time + QUEUE_GRACE_PERIOD * u32::from(is_draining),
                 )
             }
+            (Some((winner, time)), Some(Fault::NotRelaying))
+                if self.hop.is_some_and(|hop| hop.has_heavy_loss) =>
+            {
+                (winner.route?, time + QUEUE_GRACE_PERIOD)
+            }
             (Some((winner, time)), Some(_)) => {
                 let lateness = winner
                     .probe
@@ -396,6 +401,8 @@ impl RouteCheck {
                     now + (hop.silence / 16).clamp(*FAULT_CHECK_INTERVAL.start(), ANSWER_MARGIN),
                 )
             }
+            // A connection has no hop while all of its interfaces are down.
+            None if self.is_watcher() && attachment.probe.hop().is_some() => next_time,
             _ => Instant::NEVER,
         })
     }

@@ -312,6 +312,7 @@ mod tests {
             overdue_duration: Duration::ZERO,
             queue_delay: Duration::ZERO,
             uses_backup: false,
+            has_heavy_loss: false,
         };
         let mut probe = Probe::new(Some(hop));
         probe.record_write(to_instant(1000), 200);
