@@ -38,8 +38,11 @@ impl ConnectionRef<'_> {
                 LinkHealth::Healthy => None,
                 LinkHealth::Suspect | LinkHealth::Failed => Some(each.health.unhealthy_since()),
                 // The link of a restarted interface never fails if its gateway has died in the meantime.
-                LinkHealth::Unproven => Some(each.health.unhealthy_since() + each.probe_timeout())
-                    .filter(|_| !permitted().any(Link::is_working)),
+                LinkHealth::Unproven if permitted().any(Link::is_working) => None,
+                LinkHealth::Unproven => (links.iter())
+                    .filter(|(_, other)| other.route().interface == each.route().interface)
+                    .map(|(_, other)| each.health.unhealthy_since() + other.probe_timeout())
+                    .min(),
             })
             .filter(|time| permitted().all(|each| !each.health.has_delivered_since(*time)));
         // The connections to a restarted gateway's successor keep the links healthy.
