@@ -98,11 +98,16 @@ impl FlowChecker<'_, '_, '_> {
                 .iter()
                 .filter(|link| uses_metered || !link.link.is_metered);
             let describe = |interface, usable_start, bound| {
+                // A store reports only whole parts, which take minutes on a full link.
+                let (event, period) = match find_current_or_next(&parts, usable_start) {
+                    Some(part) if flow.route == Route::Store => ("acknowledgment", part),
+                    _ => ("read", stall),
+                };
                 let [start, end, usable_start] =
-                    [stall.start, stall.end, usable_start].map(to_seconds);
+                    [period.start, period.end, usable_start].map(to_seconds);
                 let bound = to_milliseconds(bound);
                 format!(
-                    "no read from {start:.3} s to {end:.3} s, although {interface} was usable from {usable_start:.3} s (bound {bound:.0} ms)"
+                    "no {event} from {start:.3} s to {end:.3} s, although {interface} was usable from {usable_start:.3} s (bound {bound:.0} ms)"
                 )
             };
             let ratios = links.clone().flat_map(|link| {
