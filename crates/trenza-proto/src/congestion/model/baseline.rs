@@ -258,9 +258,10 @@ impl Baseline {
     }
 
     /// Whether `rtt` is a new minimum that is far below a settled baseline.
-    pub fn is_shorter_route(&self, rtt: f32) -> bool {
-        // After a detour, the long-term minimum still belongs to the route that returns.
-        let minimum = match self.is_erratic() {
+    pub fn is_shorter_route(&self, rtt: f32, is_yielding: bool) -> bool {
+        // After a detour, the long-term minimum still belongs to the route that returns. A radio link's
+        // stalls and another flow's queue set a new recent one all the time.
+        let minimum = match self.is_erratic() || is_yielding {
             true => self.minimum,
             false => self.recent_minimum,
         };

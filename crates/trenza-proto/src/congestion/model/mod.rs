@@ -244,7 +244,10 @@ impl Model {
             self.competition.reset();
         }
         if !is_competing {
-            if self.baseline.is_shorter_route(rtt) {
+            if self
+                .baseline
+                .is_shorter_route(rtt, self.competition.is_yielding())
+            {
                 // A window's acknowledgments arrive at once, and the new route's rate is unknown.
                 self.window.restart(now);
             }
