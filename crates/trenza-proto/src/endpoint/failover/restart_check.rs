@@ -75,10 +75,11 @@ impl Client {
         let routes = (links.list_peer_links(gateway))
             .filter(|link| !link.policy().backup && link.health.state() == LinkHealth::Failed)
             .map(|link| link.route());
-        let nonce = core.context.rng.random();
         (check.requests).retain(|(_, time)| now - *time < FAILURE_TIMEOUT);
-        check.requests.push((nonce, now));
         for route in Vec::from_iter(routes) {
+            // A shared nonce would link the vehicle's addresses.
+            let nonce = core.context.rng.random();
+            check.requests.push((nonce, now));
             core.send_echo_request(route, &nonce);
         }
         check.next_time
