@@ -70,3 +70,21 @@ the worker has no backlog, now counts from 50 ms.
 The aim was fewer rules. Disabling 30 of them one at a time, on the single-link cases and on 3,000 random schedules, removed four: restoring the rate after a raised
 baseline, the minimum length of a jump's interval, the early drain after a lowered baseline, and the smoothness test. The weak links and the shared queue
 needed more than that, so the controller has about 17 more constants than before.
+
+## A queue after the detour
+
+The scenario's own seed had a p99.9 age of 268 ms, against 98 ms some commits earlier. The first guess was a regression of the route table. It was none: seeds 1 and 2 had 99 and 102 ms,
+and one vehicle of the 24 had every late sample. When the route of 300 ms ended, its flight became a queue of 260 ms on the short route, which the baseline included. Drains of at most 25 ms needed 10 s to remove it,
+and the other cell failed after 5 s. The window restarts on a shorter route, but only below the minimum RTT of the last 10 to 20 s, which still dated from before the detour.
+
+A variant with a detour of 10 s and the failure 3 s later, on 36 seeds. Each change is alone:
+
+| Change | Seeds over 220 ms | Worst p99.9, ms | Kept |
+| --- | --- | --- | --- |
+| None | 2 | 252 | |
+| A measurement from before a fall confirms no rise | 3 | 295 | No |
+| Drains with doubling margins while the baseline falls | 1 | 316 | No |
+| A shorter route is one below the minimum of the last 1.5 to 3 s | 0 | 135 | Except on an erratic link |
+| The same, except while yielding to another flow | 0 | 139 | Yes |
+
+Without the last exception, the end of each of CUBIC's cycles restarted the window, which left 3% of a link with a queue of 1 s. Goodput is 1,439 to 1,441 kbit/s in every row.

@@ -11,3 +11,13 @@ gateway to use as a witness, so the feed stayed stalled although the gateway was
 The redial starts after 2 s of silence, so that a fleet-wide NAT rebinding causes no handshakes at the vehicles' own gateway. The first
 version never reached a verdict: the replacement's handshake packets counted as hearing the gateway, which ended the watch and cancelled the
 dial after 32 ms, again and again. A watch now lets an answered handshake finish.
+
+## Before the second fault
+
+Such a restart was in 23 of the 40 schedules that [failed](classes-of-stalls.md) among 10,000. Until its verdict, the gateway was no route, so a fault of the other one in those 2 to 3 s cost the search's 2 s as well.
+
+- A gateway that is silent while another has answered now gets an echo request every 400 ms on each failed link, and a handshake after two replies in a row. A rebinding silences all gateways, and so still causes none.
+- When a search's connection names a new instance, the older ones are asked to move at once. That closes nothing, so it needs no timeout.
+- Their streams count as overdue. Without that, the successor's packets kept the shared links healthy, and a feed took the 1.3 s of a planned move.
+
+The first two together fixed 8 of the 40. One nonce for all interfaces was a mistake, since it linked the vehicle's addresses.

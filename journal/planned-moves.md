@@ -43,3 +43,12 @@ and the new link's window fell to a third of the rate for 0.8 s. The simulation 
 
 The goal of 400 ms is missed. The promoted standby is closed and dialled again, which costs a handshake, and stall probes can put the old attachment's last bytes on the satellite. The pause leaves the modem idle for a round trip. Avoiding it needs an acceptor that takes the new attachment's bytes before the old one's
 have arrived, which is a change on the wire.
+
+## Uploads during the move
+
+With the programs, one to three of 18 uploads seemed to stall from the first drain until the end of the run. They did not. The checker named the time between two *reads*, and a store reports only parts of 1 MiB, which no upload
+completes in what the feeds leave. The violation was a pause of the acknowledgments, of up to 1.13 times the bound, and the checker now names that.
+
+In 15 moves, the old attempt ended 0.7 to 1.0 s after the drain began, and once 2.2 s. The answer with the offset took 0.4 to 0.8 s more, including the generator's retry delay of 0.2 s, and the first acknowledged content another 0.3 to 0.65 s.
+The feeds are catching up then, so each of these two exchanges probably waits for a stall probe. Neither of two remedies was built: moving uploads some seconds after the feeds needs a timing constant,
+and preparing the new attempt beside the old one needs a store that accepts two.

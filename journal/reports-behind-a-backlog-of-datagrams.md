@@ -36,3 +36,12 @@ An independent check, by a model, saw the uplink 2 to 4 s late after 3 of 36 kil
 **Fix.** A backlogged standby attachment is also replaced beside an overdue primary. Ten kills in that period then gave 0.4 to 1.0 s.
 
 Test: `a_flow_leaves_a_crashed_gateway_while_its_standby_has_a_backlog_of_replies`, which failed without the fix.
+
+## The pause of a planned move
+
+The uplink's worst age returned to 1.1 to 1.26 s, once after each expiry. The first guess was the [comparison of routes](one-comparison.md), but the logs had no lost route.
+An expiry moves the stream to the standby, and its return is a [planned move](planned-moves.md). The replies' queue raised the RTT, so new bytes waited for the old attachment's answer, which was behind the replies, until the timeout of 1 s.
+
+A `realtime` stream now moves once that answer is late while data keeps arriving. Ten runs had 0.29 to 0.40 s, and delivered 839 to 929 replies, against 799 to 867 in six runs before.
+
+Test: `a_planned_move_does_not_pause_a_feed_behind_its_replies`.
