@@ -180,7 +180,10 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         Some(stream_count) => {
             info!(listen = %connector.listen, stream_count, "connector upgraded")
         }
-        None => info!(listen = %connector.listen, "connector started"),
+        None => {
+            context.services.wait_for_udp_ports().await;
+            info!(listen = %connector.listen, "connector started")
+        }
     }
     http::spawn_server(listeners.metrics, connector.clone());
     tokio::spawn(listeners.control.serve(connector));

@@ -187,6 +187,7 @@ async fn serve(
     });
     tokio::spawn(Arc::clone(&gateway).sample_fleet());
     tokio::spawn(Arc::clone(&fleet).save_periodically());
+    gateway.node.services.wait_for_udp_ports().await;
     http::spawn_server(http_listener, gateway.clone());
     tokio::spawn(control.serve(Arc::clone(&gateway)));
     info!(listen = %gateway.listen, node_id = gateway.config.node_id, "gateway started");
