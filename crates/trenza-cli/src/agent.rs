@@ -4,6 +4,7 @@ mod dialer;
 mod failover;
 mod forward;
 mod links;
+mod listener;
 mod rate;
 mod reload;
 mod report;
@@ -36,7 +37,7 @@ use self::tunnel::Tunnel;
 use self::upload::UploadRelay;
 use crate::certificates::Renewer;
 use crate::check::monitor_credentials;
-use crate::config::{AgentConfig, ClassName, Config, FixedKeys, ForwardConfig, Role};
+use crate::config::{AgentConfig, ClassName, Config, FixedKeys, Role};
 use crate::control::{ControlHandler, ControlListener, StatusSource};
 use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
 use crate::routing::{StartFailure, start_agent_host};
@@ -156,10 +157,7 @@ impl Agent {
             uploads,
             spool,
         });
-        for config in &agent.get_config().forwards {
-            let entry = (config.clone(), agent.spawn_forward(config)?);
-            agent.forwards.lock().unwrap().listening.push(entry);
-        }
+        agent.replace_forwards(&agent.get_config().forwards)?;
         agent.spawn_reporter();
         http::spawn_server(http_listener, agent.clone());
         let handler = agent.clone();
@@ -186,24 +184,16 @@ impl Agent {
         Arc::clone(&self.config.lock().unwrap())
     }
 
-    fn spawn_forward(&self, config: &ForwardConfig) -> Result<Arc<Forward>> {
-        Forward::spawn(config, &self.dialers, &self.get_config().state_directory)
-    }
-
     /// The configured forwards in their order, and then those that only keep earlier connections.
     fn list_forwards(&self) -> Vec<Arc<Forward>> {
         let set = self.forwards.lock().unwrap();
-        let listening = set.listening.iter().map(|(_, forward)| forward);
+        let listening = set.listening.iter().map(|entry| &entry.forward);
         listening.chain(&set.retired).cloned().collect()
     }
 
     fn list_forward_statuses(&self) -> Vec<ForwardStatus> {
         let set = self.forwards.lock().unwrap();
-        Vec::from_iter(
-            set.listening
-                .iter()
-                .map(|(_, forward)| forward.get_status()),
-        )
+        Vec::from_iter(set.listening.iter().map(|entry| entry.forward.get_status()))
     }
 
     /// What the fleet view should show about the configuration's effects.

@@ -11,7 +11,7 @@ use tracing::warn;
 
 use super::descriptors::{Priority, check_descriptor};
 
-const LISTEN_BACKLOG: i32 = 4096;
+pub const LISTEN_BACKLOG: i32 = 4096;
 /// Pause after a failed `accept`, whose usual cause (no free descriptor) persists for a while.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(250);
 

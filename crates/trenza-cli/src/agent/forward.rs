@@ -15,14 +15,12 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{info, warn};
 use trenza::resumable::Client;
-use trenza_forward::relay::tcp::create_socket;
-use trenza_forward::relay::{TrafficCounters, udp};
-use trenza_linux::listener::bind_tcp_listener;
+use trenza_forward::relay::TrafficCounters;
 use trenza_wire::protocol::Refusal;
 use trenza_wire::status::ForwardStatus;
 
@@ -32,7 +30,8 @@ use self::message_queue::MessageQueue;
 use self::service_state::ServiceStates;
 use super::dialer::{Dialer, Dialers};
 use super::failover::Failover;
-use crate::config::{ForwardConfig, Protocol};
+use super::listener::Listener;
+use crate::config::ForwardConfig;
 
 pub struct Forward {
     /// `listen` is the bound address.
@@ -56,9 +55,10 @@ pub struct Forward {
 }
 
 impl Forward {
-    /// Binds the listener and starts serving it. An error leaves nothing running.
+    /// Starts serving `listener`. An error leaves nothing running.
     pub fn spawn(
         config: &ForwardConfig,
+        listener: Listener,
         dialers: &Arc<Dialers>,
         state_directory: &Path,
     ) -> Result<Arc<Self>> {
@@ -86,21 +86,16 @@ impl Forward {
                 service_states: ServiceStates::default(),
             }))
         };
-        let describe = || format!("cannot bind {}_listen {}", config.protocol, config.listen);
         let forward;
-        match config.protocol {
-            Protocol::Tcp => {
-                let socket = create_socket(config.listen).with_context(describe)?;
-                let listener = bind_tcp_listener(socket, config.listen).with_context(describe)?;
-                forward = create(listener.local_addr()?)?;
+        match listener {
+            Listener::Tcp(listener) => {
+                forward = create(listener.socket.local_addr()?)?;
                 let marker_name =
                     format!("feed-{}-{}", config.service, config.listen).replace(':', "-");
                 forward.open_feed_marker(state_directory.join(marker_name));
                 (forward.tcp_listeners).spawn(Arc::clone(&forward).serve_tcp(listener));
             }
-            Protocol::Udp => {
-                let socket =
-                    Arc::new(udp::DatagramSocket::bind(config.listen).with_context(describe)?);
+            Listener::Udp(socket) => {
                 forward = create(socket.local_addr()?)?;
                 tokio::spawn(Arc::clone(&forward).serve_udp(socket));
             }

@@ -47,7 +47,7 @@ impl Agent {
     async fn apply_config(self: Arc<Self>, file: AgentConfig) -> Result<()> {
         let config = Arc::new(self.get_config().merge_reloaded_keys(file));
         // Of the values that a valid file can have, only a listener's address can be refused.
-        let result = self.replace_forwards(&config.forwards).await;
+        let result = self.replace_forwards(&config.forwards);
         result.with_context(|| config.path.display().to_string())?;
         if let Some((tunnel, table)) = self.tunnel.as_ref().zip(config.tunnel.as_ref()) {
             // The routing rules come first, so that no packet of a new link enters the tunnel.

@@ -2,6 +2,8 @@
 
 use std::io::{ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::thread::{scope, sleep};
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -11,8 +13,10 @@ use trenza_emulator::Direction;
 use trenza_testbed::{Connection, Node, Service, Testbed};
 
 use crate::link_costs::edit_tables;
-use crate::operations::{get_http, get_status, wait_for_status, wait_until};
+use crate::operations::{get_http, get_status, start_direct_testbed, wait_for_status, wait_until};
+use crate::socket_addresses::run_in_namespace;
 use crate::support::{create_testbed, finish_feeds, set_outages, start_feeds};
+use crate::tcp_forwarding::read_to_end;
 
 /// Returns the status once the reload has ended. `trenza status` could not read a bad file.
 fn reload(agent: &Node, metrics: SocketAddr) -> Value {
@@ -108,6 +112,101 @@ fn reload_resets_only_the_connections_of_a_removed_forward() {
     reload(&testbed.agents[0], metrics);
     check_reset(changed);
     finish_feeds(&testbed, &feeds);
+}
+
+/// Clients write and close at 500 a second during `run`. None may be refused, and each message must arrive.
+fn assert_delivery_during(testbed: &mut Testbed, run: impl FnOnce(&mut Node)) {
+    let forward = testbed
+        .dial(0, Service::Records)
+        .unwrap()
+        .peer_addr()
+        .unwrap();
+    testbed.accept(Service::Records).unwrap();
+    let (mut agent, is_finished) = (testbed.agents.remove(0), AtomicBool::new(false));
+    scope(|scope| {
+        let (sender, messages) = std::sync::mpsc::channel();
+        let (is_finished, testbed) = (&is_finished, &*testbed);
+        scope.spawn(move || {
+            for index in (0..30_000u32).take_while(|_| !is_finished.load(Relaxed)) {
+                let mut client = TcpStream::connect(forward).unwrap();
+                client.write_all(&index.to_be_bytes()).unwrap();
+                sender.send(index).unwrap();
+                sleep(Duration::from_millis(2));
+            }
+        });
+        scope.spawn(move || {
+            let (expected, mut actual): (Vec<_>, Vec<_>) = (messages.into_iter())
+                .map(|index| {
+                    let bytes = read_to_end(&testbed.accept(Service::Records).unwrap());
+                    (index, u32::from_be_bytes(bytes.try_into().unwrap()))
+                })
+                .unzip();
+            actual.sort_unstable();
+            assert_eq!(actual, expected);
+        });
+        run(&mut agent);
+        is_finished.store(true, Relaxed);
+    });
+    testbed.agents.push(agent);
+}
+
+/// Starts a testbed whose link is fast enough for [`assert_delivery_during`].
+fn start_fast_testbed() -> (Testbed, SocketAddr) {
+    let mut metrics = None;
+    let testbed = start_direct_testbed(|testbed| {
+        let address = get_free_address(testbed, 9);
+        let config = toml! { metrics_listen = (address.as_str()) };
+        testbed.agents[0].merge_config(config).unwrap();
+        metrics = address.parse().ok();
+    });
+    (testbed, metrics.unwrap())
+}
+
+#[test]
+fn reloads_that_change_a_forward_refuse_no_client_and_lose_no_message() {
+    let (mut testbed, metrics) = start_fast_testbed();
+    assert_delivery_during(&mut testbed, |agent| {
+        for class in ["video", "standard"].repeat(10) {
+            edit_tables(agent, "forwards", |forwards| {
+                forwards[Service::Records as usize].extend(toml! { class = class });
+            });
+            assert_eq!(reload(agent, metrics)["reload"]["error"], Value::Null);
+            sleep(Duration::from_millis(50));
+        }
+    });
+}
+
+/// The namespace keeps the wildcard address from the forwards of other tests.
+#[test]
+#[ignore = "needs root"]
+fn a_forward_moves_to_the_wildcard_address_or_stays_undisturbed() {
+    run_in_namespace("", || {
+        let (mut testbed, metrics) = start_fast_testbed();
+        let set_address = |agent: &mut Node, address: SocketAddr| {
+            edit_tables(agent, "forwards", |forwards| {
+                let listen = toml! { tcp_listen = (address.to_string()) };
+                forwards[Service::Records as usize].extend(listen);
+            });
+            reload(agent, metrics)["reload"]["error"].take()
+        };
+        let status = get_status(&testbed.agents[0]);
+        let listen = status["forwards"][Service::Records as usize]["listen"].as_str();
+        let address: SocketAddr = listen.unwrap().parse().unwrap();
+        let wildcard = SocketAddr::from(([0, 0, 0, 0], address.port()));
+        let other_listener = TcpListener::bind(("127.0.0.2", address.port())).unwrap();
+        assert_delivery_during(&mut testbed, |agent| {
+            let error = set_address(agent, wildcard);
+            assert!(error.to_string().contains("cannot bind"), "{error}");
+            drop(other_listener);
+            assert_eq!(set_address(agent, wildcard), Value::Null);
+            sleep(Duration::from_secs(2));
+        });
+        TcpStream::connect(("127.0.0.2", address.port())).unwrap();
+        assert_eq!(set_address(&mut testbed.agents[0], address), Value::Null);
+        wait_until("a free address", || {
+            TcpListener::bind(("127.0.0.2", address.port())).is_ok()
+        });
+    });
 }
 
 #[test]

@@ -115,7 +115,7 @@ fn drop_tcp_packets(field: &str, port: u16) {
     )));
 }
 
-fn run_in_namespace(script: &str, test: impl FnOnce() + Send) {
+pub fn run_in_namespace(script: &str, test: impl FnOnce() + Send) {
     let namespace = Namespace::new();
     // Linux reuses the inode numbers of namespaces.
     let _port_tables = PortTableGuard::new(std::fs::metadata(namespace.path()).unwrap().ino());

@@ -5,6 +5,7 @@
 //! takes no descriptor and, unlike a refusal, loses no message.
 
 use std::os::fd::RawFd;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -32,7 +33,7 @@ impl DescriptorShare {
     pub async fn wait_for_room(
         &mut self,
         descriptor: RawFd,
-        clients: &ClientTable,
+        clients: &Mutex<ClientTable>,
         counters: &TrafficCounters,
     ) {
         let reserve = compute_reserve() * self.priority as u64;
@@ -41,7 +42,7 @@ impl DescriptorShare {
         let share = free_count.saturating_add(count_open()) / 4 * 3;
         while count_open() >= share.max(1) && Instant::now() >= self.next_search_time {
             self.next_search_time = Instant::now() + SEARCH_INTERVAL;
-            if !(clients.list_sockets()).any(|each| each.has_complete_message()) {
+            if !(clients.lock().unwrap().list_sockets()).any(|each| each.has_complete_message()) {
                 return;
             }
             sleep(SEARCH_INTERVAL).await;

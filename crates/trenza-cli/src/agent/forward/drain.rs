@@ -3,11 +3,10 @@
 //! Invariant: the agent resets a connection whose client may have written and closed only after
 //! [`DRAIN_TIMEOUT`], because that client sees no error.
 
-use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::Mutex;
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use trenza_forward::relay::tcp::{ClientTable, ProgramSocket};
 use trenza_linux::tcp_info::count_unread_bytes;
@@ -18,8 +17,6 @@ use crate::config::ClassName;
 /// With the 2 s for the resets, it is below the 10 s after which container runtimes kill a process.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_millis(20);
-/// The length of a listener's queue.
-const MAX_QUEUED_CLIENT_COUNT: usize = 4096;
 
 impl Forward {
     /// Refuses new clients, and waits for the messages of those that may have closed.
@@ -29,28 +26,18 @@ impl Forward {
         let _ = timeout(DRAIN_TIMEOUT, self.tcp_listeners.wait()).await;
     }
 
-    pub(super) async fn wait_for_messages(&self, clients: &ClientTable) {
+    pub(super) async fn wait_for_messages(&self, clients: &Mutex<ClientTable>) {
         // Flow control can hold a FIN back behind unread bytes. A feed's backlog is no message.
         let has_backlog = |socket: &ProgramSocket| {
             self.config.class != ClassName::Realtime
                 && count_unread_bytes(socket.as_raw_fd()).is_ok_and(|count| count > 0)
         };
-        while (clients.list_sockets()).any(|each| each.has_complete_message() || has_backlog(&each))
+        // A successor's clients are in the table too, and could keep this task for ever.
+        while !self.shutdown.is_cancelled()
+            && (clients.lock().unwrap().list_sockets())
+                .any(|each| each.has_complete_message() || has_backlog(&each))
         {
             sleep(CHECK_INTERVAL).await;
         }
     }
-}
-
-/// Closes `listener`, and returns the connections in its queue, whose clients may have written already.
-pub fn close_listener(listener: TcpListener) -> Vec<(TcpStream, SocketAddr)> {
-    let Ok(listener) = listener.into_std() else {
-        return Vec::new();
-    };
-    let accept = |_| {
-        let (stream, client) = listener.accept().ok()?;
-        stream.set_nonblocking(true).ok()?;
-        Some((TcpStream::from_std(stream).ok()?, client))
-    };
-    (0..MAX_QUEUED_CLIENT_COUNT).map_while(accept).collect()
 }

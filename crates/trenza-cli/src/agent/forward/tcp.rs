@@ -5,32 +5,31 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, anyhow, bail};
-use tokio::net::TcpListener;
 use trenza::ConnectionError;
 use trenza_forward::relay::open_order::{OpenOrder, OpenPosition};
 use trenza_forward::relay::poll_budget::PollBudget;
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
-use trenza_forward::relay::tcp::{ClientTable, MESSAGE_TIMEOUT, ProgramSocket, relay};
+use trenza_forward::relay::tcp::{MESSAGE_TIMEOUT, ProgramSocket, relay};
 use trenza_linux::listener::accept_with_retry;
 use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal, Request};
 
 use super::Forward;
 use super::descriptor_share::DescriptorShare;
-use super::drain::close_listener;
 use super::feed::FeedFlow;
 use super::message::{Exposure, Failure};
 use super::message_queue::KeptMessage;
 use crate::agent::dialer::ACQUIRE_TIMEOUT;
+use crate::agent::listener::SharedTcpListener;
 
 /// A gateway's initial receive window for a stream, which grows only once a service reads.
 const PLAIN_STREAM_WINDOW: u64 = 512 << 10;
 
 impl Forward {
-    pub(super) async fn serve_tcp(self: Arc<Self>, listener: TcpListener) {
-        let (budget, mut clients) = (PollBudget::default(), ClientTable::default());
+    pub(super) async fn serve_tcp(self: Arc<Self>, listener: Arc<SharedTcpListener>) {
+        let (budget, clients) = (PollBudget::default(), Arc::clone(&listener.clients));
         let (mut order, priority) = (OpenOrder::default(), self.config.class.into());
-        let mut serve_client = |clients: &mut ClientTable, (stream, client)| {
-            let socket = clients.add_socket(stream, client, &self.counters);
+        let mut serve_client = |(stream, client)| {
+            let socket = (clients.lock().unwrap()).add_socket(stream, client, &self.counters);
             let (forward, position) = (Arc::clone(&self), order.take_position());
             let queue_position = self.messages.join_kept_messages(position.index());
             forward.counters.record_open();
@@ -50,9 +49,9 @@ impl Forward {
         let accept_clients = async {
             loop {
                 self.messages.wait_for_room().await;
-                let client = accept_with_retry(priority, || listener.accept()).await;
+                let client = accept_with_retry(priority, || listener.socket.accept()).await;
                 let descriptor = client.0.as_raw_fd();
-                serve_client(&mut clients, client);
+                serve_client(client);
                 share
                     .wait_for_room(descriptor, &clients, &self.counters)
                     .await;
@@ -60,8 +59,8 @@ impl Forward {
         };
         self.drain.run_until_cancelled(accept_clients).await;
         // A stopping agent must refuse a client, which could otherwise write and close unaware.
-        for client in close_listener(listener) {
-            serve_client(&mut clients, client);
+        for client in listener.release().await {
+            serve_client(client);
         }
         self.wait_for_messages(&clients).await;
     }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -87,9 +87,8 @@ impl DatagramSocket {
         Self::new(socket)
     }
 
-    /// Creates a listening socket.
-    pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = create_socket(address)?;
+    /// Makes a listening socket of the result of [`create_socket`].
+    pub fn bind(socket: Socket, address: SocketAddr) -> io::Result<Self> {
         socket.set_send_buffer_size(FORWARD_SEND_BUFFER_LENGTH)?;
         if address.ip().to_canonical().is_unspecified() {
             setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
@@ -213,6 +212,12 @@ impl DatagramSocket {
             Some(&SockaddrStorage::from(destination)),
         )?;
         Ok(())
+    }
+}
+
+impl AsFd for DatagramSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }
 

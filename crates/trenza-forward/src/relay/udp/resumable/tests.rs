@@ -65,7 +65,9 @@ fn create_sockets() -> (UdpSocket, FlowSocket) {
     service
         .set_read_timeout(Some(Duration::from_secs(1)))
         .unwrap();
-    let socket = DatagramSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = ([127, 0, 0, 1], 0).into();
+    let socket = crate::relay::udp::create_socket(address).unwrap();
+    let socket = DatagramSocket::bind(socket, address).unwrap();
     let peer = Peer {
         remote: service.local_addr().unwrap(),
         local: None,
