@@ -233,6 +233,7 @@ impl StatusSource for Agent {
             links: self.links.describe(&link_stats),
             gateways: ConnectedGateway::list_from_links(&link_stats),
             usage: self.links.get_usage(),
+            limited_classes: self.links.list_limited_classes(),
             forwards: self.list_forward_statuses(),
             tunnel: self.get_tunnel_status(),
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),

@@ -65,7 +65,7 @@ impl Status {
             Self::Agent(agent) => {
                 !agent.realtime.late
                     && agent
-                        .list_connections()
+                        .list_required_connections()
                         .all(|connection| connection.state == ConnectionState::Connected)
             }
         }
@@ -80,6 +80,9 @@ pub struct AgentStatus {
     #[serde(default)]
     pub gateways: Vec<ConnectedGateway>,
     pub usage: MonthlyUsage,
+    /// The classes whose every link has reached its `monthly_limit`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limited_classes: Vec<ClassName>,
     pub forwards: Vec<ForwardStatus>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tunnel: Option<TunnelStatus>,
@@ -122,6 +125,17 @@ impl ConnectedGateway {
 }
 
 impl AgentStatus {
+    /// A limited class cannot connect. The tunnel's connections name no class, but it is `up` or not.
+    fn list_required_connections(&self) -> impl Iterator<Item = &ConnectionStatus> {
+        let is_allowed = |class| !self.limited_classes.contains(&class);
+        let forwards = (self.forwards.iter()).filter(move |forward| is_allowed(forward.class));
+        let tunnel = (self.tunnel.iter()).filter(|_| self.limited_classes.is_empty());
+        let uploads = (self.upload_connection.iter()).filter(move |_| is_allowed(ClassName::Bulk));
+        (forwards.map(|forward| &forward.connection))
+            .chain(tunnel.flat_map(|tunnel| &tunnel.connections))
+            .chain(uploads)
+    }
+
     pub fn list_connections(&self) -> impl Iterator<Item = &ConnectionStatus> {
         let forwards = self.forwards.iter().map(|forward| &forward.connection);
         let tunnel = self.tunnel.iter().flat_map(|tunnel| &tunnel.connections);

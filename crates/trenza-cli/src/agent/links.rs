@@ -23,7 +23,7 @@ use trenza_wire::status::{
 
 use self::failure::{FailureRecord, RouteSample};
 use self::usage::{Calendar, UsageMeter};
-use crate::config::{AgentConfig, LinkConfig, Name};
+use crate::config::{AgentConfig, ClassName, LinkConfig, Name};
 
 const METER_INTERVAL: Duration = Duration::from_millis(250);
 /// The same near a limit. A link can exceed its limit by what it carries in this time and a round trip.
@@ -109,7 +109,15 @@ impl Links {
     ) -> Result<()> {
         let state = &mut *self.state.lock().unwrap();
         self.count_traffic(state);
-        self.endpoint.set_links(transports.clone())?;
+        // A link at its limit must not carry other classes even until `apply_limits`.
+        let calendar = self.read_calendar();
+        let limited_links = configs.iter().zip(&transports).map(|(config, transport)| {
+            let billing = state
+                .meter
+                .add_bytes(calendar, config, LinkUsage::default());
+            apply_limit(transport, &billing)
+        });
+        self.endpoint.set_links(limited_links.collect())?;
         let records = state
             .links
             .drain(..)
@@ -168,13 +176,17 @@ impl Links {
         self.usage_file.save(months).await;
     }
 
-    /// Returns whether a link has reached its limit, or is below it again.
-    fn count_traffic(&self, state: &mut State) -> bool {
+    fn read_calendar(&self) -> Calendar {
         let credentials = self.endpoint.credential_status();
-        let calendar = Calendar {
+        Calendar {
             unix_time_s: credentials.time.as_secs(),
             is_lower_bound: credentials.ignores_system_clock,
-        };
+        }
+    }
+
+    /// Returns whether a link has reached its limit, or is below it again.
+    fn count_traffic(&self, state: &mut State) -> bool {
+        let calendar = self.read_calendar();
         let mut has_change = false;
         for (link, total) in (state.links.iter_mut()).zip(self.endpoint.interface_traffic()) {
             let previous = std::mem::replace(&mut link.record.traffic, total);
@@ -203,10 +215,8 @@ impl Links {
     }
 
     fn apply_limits(&self, state: &State) {
-        let links = state.links.iter().map(|link| trenza::LinkConfig {
-            classes: link.get_classes(),
-            ..link.transport.clone()
-        });
+        let links = state.links.iter();
+        let links = links.map(|link| apply_limit(&link.transport, &link.record.billing));
         (self.endpoint.set_links(links.collect())).expect("the endpoint has accepted these links");
     }
 
@@ -215,6 +225,23 @@ impl Links {
         let state = self.state.lock().unwrap();
         let link = (state.links.iter()).find(|link| link.config.name.as_str() == name);
         link.map_or(ClassSet::EMPTY, Link::get_classes)
+    }
+
+    /// The classes whose every link has reached its limit.
+    pub fn list_limited_classes(&self) -> Vec<ClassName> {
+        let state = self.state.lock().unwrap();
+        let is_limited = |class: &ClassName| {
+            let links = state.links.iter();
+            let mut links = links
+                .filter(|link| link.config.classes.contains(class))
+                .peekable();
+            links.peek().is_some()
+                && links.all(|link| !link.get_classes().contains((*class).into()))
+        };
+        ClassName::list_all()
+            .into_iter()
+            .filter(is_limited)
+            .collect()
     }
 
     pub fn get_usage(&self) -> MonthlyUsage {
@@ -255,11 +282,17 @@ impl Links {
     }
 }
 
+fn apply_limit(transport: &trenza::LinkConfig, billing: &BillingStatus) -> trenza::LinkConfig {
+    let is_allowed = |class: &Class| *class == Class::Realtime || !billing.limit_reached;
+    trenza::LinkConfig {
+        classes: transport.classes.iter().filter(is_allowed).collect(),
+        ..transport.clone()
+    }
+}
+
 impl Link {
     fn get_classes(&self) -> ClassSet {
-        let is_allowed =
-            |class: &Class| *class == Class::Realtime || !self.record.billing.limit_reached;
-        self.transport.classes.iter().filter(is_allowed).collect()
+        apply_limit(&self.transport, &self.record.billing).classes
     }
 
     /// `link_stats` are those of all links. This one has some for each gateway that it has reached;

@@ -9,7 +9,7 @@ use toml::{Table, toml};
 use trenza_emulator::Direction;
 use trenza_testbed::{Feed, FeedRate, Node, Service, Testbed, Upload, wait_for};
 
-use crate::operations::{get_http, get_status, wait_for_status};
+use crate::operations::{get_http, get_status, wait_for_status, wait_until};
 use crate::support::{create_testbed, finish_feeds, set_outages};
 
 const WIFI: usize = 0;
@@ -199,6 +199,8 @@ fn create_limited_testbed() -> Testbed {
 #[test]
 fn limit_holds_other_classes_back_through_a_crash_and_never_the_feed() {
     let mut testbed = create_limited_testbed();
+    let address = format!("{}:30000", testbed.ip());
+    (testbed.agents[0].merge_config(toml! { metrics_listen = (address.as_str()) })).unwrap();
     testbed.start().unwrap();
     let start_monitor = |testbed: &Testbed| {
         Direction::BOTH.map(|direction| {
@@ -242,6 +244,9 @@ fn limit_holds_other_classes_back_through_a_crash_and_never_the_feed() {
     let feeds = start_monitor(&testbed);
     sleep(Duration::from_secs(3));
     assert!(!upload.stored_path.exists());
+    wait_until("readiness", || {
+        get_http(address.parse().unwrap(), "/readyz").0 == 200
+    });
 
     edit_tables(&mut testbed.agents[0], "links", |links| {
         links[0].extend(toml! { monthly_limit = "1 GB" })
