@@ -245,7 +245,10 @@ fn balancer_that_ignores_connection_ids_is_reported_as_unsupported() {
     let mut testbed = create_clean_testbed(2, 1, 200);
     let balancer = UplinkFilter::start(testbed.ip(), testbed.get_gateway_address(0));
     set_gateways(&mut testbed, [balancer.address]);
-    testbed.start().unwrap();
+    (testbed.gateways.iter_mut()).for_each(|gateway| gateway.start().unwrap());
+    // The second node's uptime must prove that it ran at the first handshake, even after a slow second one.
+    sleep(Duration::from_secs(5));
+    testbed.agents[0].start().unwrap();
     wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
     balancer.set_gateway(testbed.get_gateway_address(1));
     let expected = format!(
