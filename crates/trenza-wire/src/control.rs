@@ -302,4 +302,15 @@ mod tests {
             assert_eq!(messages, expected, "seed {seed}");
         }
     }
+
+    /// The fuzz target reaches a message's fields only from a seed that is still valid.
+    #[test]
+    fn each_fuzz_seed_is_a_known_message_that_survives_encoding() {
+        for line in include_str!("../../../fuzz/seeds/control/messages").lines() {
+            let message: Message = serde_json::from_str(line).expect(line);
+            assert!(!format!("{message:?}").contains("Unknown"), "{line}");
+            let decoded: Message = serde_json::from_slice(&message.encode()[4..]).unwrap();
+            assert_eq!(decoded, message);
+        }
+    }
 }
