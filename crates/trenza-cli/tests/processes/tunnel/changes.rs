@@ -1,10 +1,11 @@
 //! Changes that a running tunnel follows.
 
+use rustix::process::Signal;
 use toml::{Table, toml};
 
-use super::network::{BACKEND, Network};
+use super::network::{BACKEND, DEVICE, Network};
 use crate::certificate_time::FAKETIME_LIBRARY;
-use crate::operations::wait_until;
+use crate::operations::{get_status, wait_for_status, wait_until};
 
 #[test]
 #[ignore = "needs root"]
@@ -33,4 +34,56 @@ fn a_renewal_gives_the_running_tunnel_other_networks() {
     router.run("ip address add 10.64.9.1/32 dev lo");
     assert!(!can_ping_from("10.64.9.1"));
     network.assert_no_leaks();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn sighup_replaces_the_rules_the_inbound_list_and_the_routes() {
+    let mut network = Network::start_small(Table::new());
+    let set_key = |network: &mut Network, key: &str, table: Table| {
+        let vehicle = &mut network.vehicles[0];
+        let count = get_status(&vehicle.agent)["reload"]["count"]
+            .as_u64()
+            .unwrap();
+        let path = vehicle.agent.config_path();
+        let mut config: Table = std::fs::read_to_string(path).unwrap().parse().unwrap();
+        (config["tunnel"].as_table_mut().unwrap()).insert(key.into(), table["value"].clone());
+        std::fs::write(path, config.to_string()).unwrap();
+        vehicle.agent.send_signal(Signal::HUP).unwrap();
+        wait_for_status(&vehicle.agent, "/reload/count", count + 1);
+        assert!(get_status(&vehicle.agent)["reload"]["error"].is_null());
+    };
+
+    // Only a `realtime` flow is a feed.
+    let has_feed = |network: &Network| {
+        network.device().can_ping(BACKEND)
+            && get_status(&network.gateways[0])["vehicles"][0]["report"]["feed"]["age_ms"].is_u64()
+    };
+    assert!(!has_feed(&network));
+    let rules = toml! { value = [{ protocol = "icmp", class = "realtime" }] };
+    set_key(&mut network, "rules", rules);
+    wait_until("a feed", || has_feed(&network));
+
+    let can_reach_device = |network: &Network| network.backend.can_ping(DEVICE);
+    assert!(!can_reach_device(&network));
+    set_key(
+        &mut network,
+        "inbound",
+        toml! { value = [{ protocol = "icmp" }] },
+    );
+    wait_until("an inbound ping", || can_reach_device(&network));
+    set_key(&mut network, "inbound", toml! { value = [] });
+    assert!(!can_reach_device(&network));
+    assert!(network.device().can_ping(BACKEND));
+    network.assert_no_leaks();
+
+    let has_route = |network: &Network| {
+        let routes = network.vehicles[0].router.run("ip route show table all");
+        routes.contains("10.21.0.0/24")
+    };
+    assert!(!has_route(&network));
+    let routes = toml! { value = ["10.20.0.0/24", "10.21.0.0/24"] };
+    set_key(&mut network, "routes", routes);
+    wait_until("the added route", || has_route(&network));
+    assert!(network.device().can_ping(BACKEND));
 }
