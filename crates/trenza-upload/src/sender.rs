@@ -1,7 +1,7 @@
 //! Uploads one file through the agent, resuming until there is a receipt.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use tokio::io::AsyncWriteExt;
@@ -90,6 +90,7 @@ impl Sender<'_> {
         loop {
             // A verification within an attempt can outlast the agent's timeout for a silent sender.
             source.verify_if_changed(&sha256, on_hashing).await?;
+            let start_time = Instant::now();
             let reply = match self.agent.begin_attempt(manifest.clone()).await {
                 Ok(socket) => tokio::select! {
                     reply = Self::run_attempt(socket, &source, &manifest, &on_event) => reply?,
@@ -128,6 +129,7 @@ impl Sender<'_> {
                 return Err(anyhow!(reason).into());
             }
             on_event(UploadEvent::Retrying(&reason));
+            resume_backoff.record_attempt(start_time.elapsed());
             match kind {
                 FailureKind::NotStored => store_backoff.sleep().await,
                 _ => resume_backoff.sleep().await,
