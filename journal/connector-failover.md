@@ -67,3 +67,5 @@ The first two columns are from an independent check with its own set-up.
   A first remedy, to repeat the request once the primary is stalled, did not help: beside a satellite link, a connection is stalled only after seconds. The request now stays on the replaced standby until it is answered.
 - 2,000 seeds passed, and seed 5,891 left out the only gateway that heard the connector, because an outage had used up two of its three round trips. 100,000 pass with the restart of the count.
 - Independent checks, by models, found resets during a partition: when the gateway that heard the connector drained, was replaced or paused, the others' earlier reports decided at once.
+- Random faults found four more, three of them in 8 runs. The gateway that heard the connector left the inquiry when the primary or the standby changed, or was outpaced in 0.4 s when a new standby reported an old fault. A replaced gateway now stays until it reports the fault or is outpaced,
+  and one that has not reported a fault of the whole timeout gets 2 s. Refusing a verdict while the peer confirms bytes was not built, because it would not protect an idle stream. Searching after every old fault would add 2 s to the loss of an unnamed site.

@@ -61,3 +61,37 @@ The gateway's first record had only the streams that never arrived. Its test the
 A stream that the gateway has acknowledged is queried only if a stateless reset shows the restart. After a verdict, a half-closed client would otherwise wait 5 minutes for a gateway that has crashed.
 
 **Tests.** `connector::messages`, `a_complete_message_waits_for_a_service_that_refuses`, `message_at_backend_restart_without_coverage`, `messages_at_site_loss`.
+
+## Only the record decides
+
+**Problem.** A direct message was dropped although its gateway knew that it was undelivered: if that gateway had acknowledged it and was still stopped, was the third in the ranking, or still had the connection open.
+Each case came from a guess in the agent about when asking was worthwhile. The guess about acknowledged streams protected half-closed clients, which `sock_diag` already tells apart on the agent's host.
+
+| Option | Result |
+| --- | --- |
+| **Ask after every end of a connection, until its record or its own node answers** | Chosen. The gateway names its `node_id`, so "no record" from another node, also behind a load balancer, is no verdict. The messages of a connection share one search, which asks each other gateway once |
+| Wait for the gateway after its orderly close too | Not built. A truncated message would be counted only at its return. The close's code says whether the record can prove anything |
+| Trust the refusals that precede the close | Wrong. With `drain_timeout_s = 0` the close overtakes them, which a test shows |
+| Send the whole record in one answer | Not built. It can take 200 kB, against 80 bytes for each query |
+| Record a stream when its refusal is written | Replaced. A stream that ended with its connection had no refusal. Each stream now has a guard, whose drop records it unless it has had a socket that was used |
+
+A wrong guess: that an outage just after a handshake would leave a stream without a record. A test for it passed without the fix, because a forward first waits for the answer to its session request. The wait for the identification stays, since it costs no further round trip.
+
+**A restart of the whole backend** left a message uncounted for 315 s, and reset a feed after 15 s. A restarted gateway reported the ended connector process as unknown, which is also what one says that does not list it. It now saves which processes it has heard at each address.
+The connector could name its predecessors instead, but a copy of its state directory would then report a live process as ended. "Every listed connector runs another process" proves nothing while the gateways' lists differ.
+
+## The order and the descriptors of kept messages
+
+Kept messages waited on a lock in the order of their refusals, and new ones passed them: of 150, the first arrived ninth. They now have one queue, by their order of acceptance, which later messages join.
+
+| Change | Result |
+| --- | --- |
+| The agent opens their streams in order | The oldest arrives first. The order of the burst that follows was wrong in 6 of 6 runs |
+| Also a flag that makes the node connect them one at a time | Wrong in 9 of 18 runs, so it was removed. The requests themselves arrive out of order, since the scheduler prefers short backlogs, and a lost packet would do the same |
+| One message for each round trip | Not built. 2,000 messages would take 22 minutes on satellite |
+| A new connection ends the oldest message's backoff | Without it, new messages were up to 2 s old after the service's return |
+
+An exact order needs a node to wait for a stream's predecessor, with a timeout for one that went elsewhere. That is not built.
+
+With 1,024 descriptors, 1,200 refused messages kept another forward from connecting. A forward with messages now stops accepting at three quarters of what the others leave, and all 1,200 arrive.
+Counting only refused messages would miss a burst within one round trip, and an outage. Stopping every forward there would turn the reset of an open client at the limit into a wait.

@@ -170,9 +170,8 @@ impl Dialer {
         (result.map(|lease| lease.pin(self.pins.token()))).map_err(|_| self.describe_timeout())
     }
 
-    /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway. A complete message
-    /// never takes a draining gateway, because the drain's end could cut it unnoticed, nor one that has no
-    /// record of the connection yet.
+    /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway. Only a feed takes
+    /// a gateway that drains, or has no record of the connection yet, since either could lose a message.
     pub async fn acquire_direct(&self, has_complete_message: impl Fn() -> bool) -> Result<Lease> {
         let is_lasting = |each: &Connection| self.is_usable(each) && !each.is_draining();
         let acquire_for_feed = async {
@@ -183,9 +182,6 @@ impl Dialer {
         let acquire_lasting = async {
             loop {
                 let lease = self.wait_for_lease(is_lasting).await;
-                if !has_complete_message() {
-                    return lease;
-                }
                 let search = lease.get_record_search();
                 tokio::select! {
                     biased;

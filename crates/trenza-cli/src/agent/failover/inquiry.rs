@@ -30,7 +30,7 @@ pub enum Route {
     Standby,
     /// Dialed only for the last check, since the other two may share a fault.
     Further,
-    /// A former standby that may hear the connector, and so must not leave the inquiry.
+    /// A former primary or standby that may hear the connector, and so must not leave the inquiry.
     Replaced,
 }
 
@@ -156,29 +156,32 @@ impl Inquiry {
         self.gateways.insert(route, gateway);
     }
 
-    /// Call it before the standby is replaced. Returns whether its gateway has become [`Route::Replaced`],
-    /// which it does during a fault that it has not reported, unless that route has a better witness.
-    pub fn retain_standby(&mut self) -> bool {
+    /// Call it before the gateway of `route` is replaced. Returns whether it has become [`Route::Replaced`],
+    /// which it does if it may hear the connector and that route has no such gateway. Without a fault, only
+    /// the primary does, since the streams stay on it until its successor relays them.
+    pub fn retain_gateway(&mut self, route: Route) -> bool {
         let is_witness = |route| {
             (self.list_reachable()).any(|(each, gateway)| each == route && !gateway.reports_fault())
         };
-        let is_needed =
-            self.has_fault() && is_witness(Route::Standby) && !is_witness(Route::Replaced);
-        let standby = is_needed.then(|| self.gateways.remove(&Route::Standby));
-        self.gateways
-            .extend(standby.flatten().map(|each| (Route::Replaced, each)));
+        let is_needed = (route == Route::Primary || self.has_fault())
+            && is_witness(route)
+            && !is_witness(Route::Replaced);
+        if is_needed && let Some(gateway) = self.gateways.remove(&route) {
+            self.gateways.insert(Route::Replaced, gateway);
+        }
         is_needed
     }
 
     /// Whether any gateway reports a fault.
-    pub fn has_fault(&self) -> bool {
+    fn has_fault(&self) -> bool {
         self.gateways.values().any(Gateway::reports_fault)
     }
 
     /// Whether the gateway of [`Route::Replaced`] can no longer prevent a verdict.
     pub fn is_replaced_obsolete(&self) -> bool {
+        let is_unneeded = !self.has_fault() && self.get_state(Route::Primary).is_some();
         (self.gateways.get(&Route::Replaced))
-            .is_some_and(|each| each.reports_fault() || !self.has_fault())
+            .is_some_and(|each| each.reports_fault() || is_unneeded)
     }
 
     /// What the gateway of `route` has last reported.

@@ -82,7 +82,7 @@ impl WatchTask {
                 |each: &Connection| each.is_draining() || each.close_reason().is_some();
             // A replaced standby may be the only gateway that answers, so an active inquiry keeps it.
             if standby.as_ref().is_some_and(is_draining) && !self.inquiry.is_active() {
-                self.retain_standby();
+                self.retain_gateway(Route::Standby);
                 self.set_gateway(Route::Standby, None);
             }
             let standby = standby.filter(|each| !is_draining(each));
@@ -98,10 +98,11 @@ impl WatchTask {
                 Some(input) = self.inputs.recv() => self.handle_input(input),
                 Ok(()) = primary.changed() => {
                     let connection = primary.borrow_and_update().clone();
+                    self.retain_gateway(Route::Primary);
                     self.set_gateway(Route::Primary, connection);
                 }
                 Some(new) = wait_for_standby => if new.is_some() {
-                    self.retain_standby();
+                    self.retain_gateway(Route::Standby);
                     self.set_gateway(Route::Standby, new);
                 },
                 Some(()) = async { sleep_until(wake_time?).await; Some(()) } => {}
@@ -130,9 +131,12 @@ impl WatchTask {
         }
     }
 
-    fn retain_standby(&mut self) {
-        if self.inquiry.retain_standby()
-            && let Some(gateway) = self.gateways.remove(&Route::Standby)
+    /// Keeps the gateway of `route` in the inquiry while its answer can prevent a verdict.
+    fn retain_gateway(&mut self, route: Route) {
+        let is_open = |each: &Gateway| each.connection.close_reason().is_none();
+        if self.gateways.get(&route).is_some_and(is_open)
+            && self.inquiry.retain_gateway(route)
+            && let Some(gateway) = self.gateways.remove(&route)
         {
             self.gateways.insert(Route::Replaced, gateway);
         }
@@ -211,6 +215,11 @@ impl WatchTask {
             self.gateways.remove(&route);
             return self.inquiry.remove_gateway(route);
         };
+        // Reports are told apart by their connection.
+        let replaced = self.gateways.get(&Route::Replaced);
+        if replaced.is_some_and(|each| each.connection.id() == connection.id()) {
+            self.set_gateway(Route::Replaced, None);
+        }
         // The query of the further gateway has been pending since its dial.
         if route != Route::Further {
             self.inquiry.add_gateway(Instant::now(), route);

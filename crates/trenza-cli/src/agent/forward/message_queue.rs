@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::sleep;
 use trenza_forward::relay::open_order::{OpenOrder, OpenPosition};
 use trenza_forward::relay::tcp::ReadAheadBudget;
@@ -30,6 +30,8 @@ pub(super) struct MessageQueue {
     order: OpenOrder,
     /// Set by each refusal, and cleared by the success of the oldest message.
     is_refusing: AtomicBool,
+    /// A new connection ends the oldest message's delay, which would otherwise add to its own.
+    arrival: Notify,
     /// Held by the oldest message that waits for a silent connector.
     pub silence_lock: Mutex<()>,
     pub read_ahead: ReadAheadBudget,
@@ -42,6 +44,7 @@ impl Default for MessageQueue {
         Self {
             order: OpenOrder::default(),
             is_refusing: AtomicBool::new(false),
+            arrival: Notify::new(),
             silence_lock: Mutex::default(),
             kept_length: watch::Sender::new(0),
             read_ahead: ReadAheadBudget::new(MAX_READ_AHEAD_LENGTH),
@@ -58,7 +61,8 @@ impl MessageQueue {
 
     /// The position of the new connection `index` behind the kept messages, if there are any.
     pub fn join_kept_messages(&self, index: u64) -> Option<OpenPosition> {
-        (!self.order.is_empty()).then(|| self.insert_message(index))
+        let position = (!self.order.is_empty()).then(|| self.insert_message(index));
+        position.inspect(|_| self.arrival.notify_one())
     }
 
     fn insert_message(&self, index: u64) -> OpenPosition {
@@ -107,7 +111,10 @@ impl<'a> KeptMessage<'a> {
         if let Some(position) = &self.position {
             position.wait_for_turn().await;
             if self.queue.is_refusing.load(Relaxed) {
-                backoff.sleep().await;
+                tokio::select! {
+                    () = backoff.sleep() => {}
+                    () = self.queue.arrival.notified() => {}
+                }
                 // The refusal of an older message may have arrived meanwhile.
                 position.wait_for_turn().await;
             }

@@ -401,14 +401,14 @@ fn a_replaced_standby_that_hears_the_connector_still_prevents_a_verdict() {
         let (mut now, mut inquiry) = (Instant::now(), Inquiry::new(true));
         inquiry.add_gateway(now, Route::Primary);
         inquiry.add_gateway(now, Route::Standby);
-        assert!(!inquiry.retain_standby());
+        assert!(!inquiry.retain_gateway(Route::Standby));
         answer_with_silence(&mut inquiry, &mut now, &[Route::Primary], QUERY_INTERVAL);
         if has_answered {
             inquiry.record_report(now, Route::Standby, ANSWERING);
         }
-        assert!(inquiry.retain_standby());
+        assert!(inquiry.retain_gateway(Route::Standby));
         inquiry.add_gateway(now, Route::Standby);
-        assert!(!inquiry.retain_standby());
+        assert!(!inquiry.retain_gateway(Route::Standby));
         inquiry.record_report(now, Route::Replaced, ANSWERING);
         let routes = [Route::Primary, Route::Standby];
         assert!(!answer_with_silence(
@@ -440,4 +440,31 @@ fn a_gateway_that_has_not_reported_an_old_fault_gets_the_whole_answer_timeout() 
         |duration| answer_with_silence(&mut inquiry, &mut now, &[Route::Standby], duration);
     assert!(!run(MAX_ANSWER_TIMEOUT));
     assert!(run(MAX_ANSWER_TIMEOUT));
+}
+
+#[test]
+fn a_replaced_primary_stays_until_its_successor_hears_the_connector() {
+    let (mut now, mut inquiry) = (Instant::now(), Inquiry::new(true));
+    inquiry.add_gateway(now, Route::Primary);
+    inquiry.record_report(now, Route::Primary, ANSWERING);
+    assert!(inquiry.retain_gateway(Route::Primary));
+    inquiry.add_gateway(now, Route::Primary);
+    assert!(!inquiry.is_replaced_obsolete());
+    let routes = [Route::Primary];
+    assert!(!answer_with_silence(
+        &mut inquiry,
+        &mut now,
+        &routes,
+        MAX_ANSWER_TIMEOUT / 2
+    ));
+    inquiry.record_report(now, Route::Replaced, ANSWERING);
+    assert!(!answer_with_silence(
+        &mut inquiry,
+        &mut now,
+        &routes,
+        3 * MAX_ANSWER_TIMEOUT
+    ));
+    assert!(!inquiry.is_replaced_obsolete());
+    inquiry.record_report(now, Route::Primary, ANSWERING);
+    assert!(inquiry.is_replaced_obsolete());
 }
