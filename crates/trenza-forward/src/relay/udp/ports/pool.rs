@@ -96,9 +96,13 @@ impl Pool {
     /// possibly just now.
     pub fn release_orphans(&self, mut source: SocketAddr) -> io::Result<()> {
         let mut socket = create_socket(source)?;
-        for (port, entry) in self.table.read_entries(1..=u16::MAX)? {
+        let mut open_ports = Vec::new();
+        self.table.visit_entries(1..=u16::MAX, |port, entry| {
+            open_ports.extend(entry.is_open().then_some(port));
+        })?;
+        for port in open_ports {
             source.set_port(port);
-            if entry.is_open() && bind_source(&socket, source).unwrap_or(false) {
+            if bind_source(&socket, source).unwrap_or(false) {
                 let entry = self.table.read_entry(port)?;
                 if entry.is_open() {
                     let released = Entry::new_released(entry.owner, read_time_s());
@@ -111,11 +115,14 @@ impl Pool {
     }
 
     pub fn read_view(&self, usable_ports: &[u16]) -> io::Result<PoolView> {
-        let (now_s, mut entries) = (read_time_s(), Vec::new());
+        let (now_s, mut entries) = (read_time_s(), Vec::with_capacity(usable_ports.len()));
         if let (Some(&first), Some(&last)) = (usable_ports.first(), usable_ports.last()) {
-            entries = self.table.read_entries(first..=last)?;
             let mut usable_ports = usable_ports.iter().peekable();
-            entries.retain(|(port, _)| usable_ports.next_if(|next| *next == port).is_some());
+            self.table.visit_entries(first..=last, |port, entry| {
+                if usable_ports.next_if_eq(&&port).is_some() {
+                    entries.push((port, entry));
+                }
+            })?;
         }
         Ok(PoolView { now_s, entries })
     }
@@ -148,9 +155,12 @@ impl Pool {
         let next_ports = self.state.lock().unwrap().allocators[PortSet::Recorded as usize]
             .list_next_ports(&view);
         let next = (next_ports.into_iter()).map(|port| (port, Entry::new_open(Owner::UNKNOWN)));
-        let mut owned = self.table.read_entries(0..=u16::MAX)?;
-        owned.retain(|(_, entry)| !entry.is_free(view.now_s));
-        let entries = HashMap::from_iter(next.chain(owned));
+        let mut entries = HashMap::from_iter(next);
+        self.table.visit_entries(0..=u16::MAX, |port, entry| {
+            if !entry.is_free(view.now_s) {
+                entries.insert(port, entry);
+            }
+        })?;
         saved_owners.retain(|port, owner| {
             let next_owner = entries.get(port).map(|entry: &Entry| entry.owner);
             if *owner == Owner::UNKNOWN {

@@ -25,6 +25,8 @@ const ID_INDEX: usize = 2 << 16;
 const VERSION_INDEX: usize = ID_INDEX + 1;
 const START_TIME_INDEX: usize = VERSION_INDEX + 1;
 const WORD_COUNT: usize = START_TIME_INDEX + 1;
+/// The ports of one read. The allocator would keep a buffer for all ports resident for each thread.
+const CHUNK_PORT_COUNT: usize = 1024;
 
 type Word = [u8; size_of::<u64>()];
 
@@ -86,20 +88,31 @@ impl Table {
         self.read_word(VERSION_INDEX)
     }
 
-    pub fn read_entries(&self, ports: RangeInclusive<u16>) -> io::Result<Vec<(u16, Entry)>> {
-        let first_port = *ports.start();
-        let times = self.read_words(first_port.into(), ports.len())?;
-        let owners = self.read_words(OWNERS_INDEX + usize::from(first_port), ports.len())?;
-        let words = times.into_iter().zip(owners).enumerate();
-        Ok(Vec::from_iter(words.map(|(index, (time, owner))| {
-            let free_time_s = u64::from_le_bytes(time);
-            let owner = Owner::from(u64::from_le_bytes(owner) ^ free_time_s);
-            (first_port + index as u16, Entry { owner, free_time_s })
-        })))
+    /// Passes each of `ports` and its entry to `visit`, in ascending order.
+    pub fn visit_entries(
+        &self,
+        ports: RangeInclusive<u16>,
+        mut visit: impl FnMut(u16, Entry),
+    ) -> io::Result<()> {
+        let [mut times, mut owners] = [[Word::default(); CHUNK_PORT_COUNT]; 2];
+        for first_port in ports.clone().step_by(CHUNK_PORT_COUNT) {
+            let remaining_ports = first_port..=*ports.end();
+            let count = remaining_ports.len().min(CHUNK_PORT_COUNT);
+            self.read_words(first_port.into(), &mut times[..count])?;
+            self.read_words(OWNERS_INDEX + usize::from(first_port), &mut owners[..count])?;
+            for (port, (time, owner)) in remaining_ports.zip(times.iter().zip(&owners)) {
+                let free_time_s = u64::from_le_bytes(*time);
+                let owner = Owner::from(u64::from_le_bytes(*owner) ^ free_time_s);
+                visit(port, Entry { owner, free_time_s });
+            }
+        }
+        Ok(())
     }
 
     pub fn read_entry(&self, port: u16) -> io::Result<Entry> {
-        Ok(self.read_entries(port..=port)?[0].1)
+        let mut result = Entry::UNUSED;
+        self.visit_entries(port..=port, |_, entry| result = entry)?;
+        Ok(result)
     }
 
     pub fn write_entry(&self, port: u16, entry: Entry) -> io::Result<()> {
@@ -114,18 +127,21 @@ impl Table {
     }
 
     fn read_word(&self, index: usize) -> io::Result<u64> {
-        Ok(u64::from_le_bytes(self.read_words(index, 1)?[0]))
+        let mut words = [Word::default()];
+        self.read_words(index, &mut words)?;
+        Ok(u64::from_le_bytes(words[0]))
     }
 
-    fn read_words(&self, index: usize, count: usize) -> io::Result<Vec<Word>> {
+    fn read_words(&self, index: usize, output: &mut [Word]) -> io::Result<()> {
         match self {
             Self::Shared(file) => {
-                let mut words = vec![Word::default(); count];
-                file.read_exact_at(words.as_flattened_mut(), compute_offset(index))?;
-                Ok(words)
+                file.read_exact_at(output.as_flattened_mut(), compute_offset(index))?;
             }
-            Self::Private(words) => Ok(words.lock().unwrap()[index..index + count].to_vec()),
+            Self::Private(words) => {
+                output.copy_from_slice(&words.lock().unwrap()[index..][..output.len()]);
+            }
         }
+        Ok(())
     }
 
     fn write_word(&self, index: usize, value: u64) -> io::Result<()> {
@@ -163,6 +179,22 @@ fn compute_offset(word_index: usize) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_visit_covers_each_port_of_its_range_once() {
+        let (table, owner) = (Table::create_private(), Owner::from_name("ambulance-001"));
+        let create_entry = |port: u16| Entry::new_released(owner, port.into());
+        for port in 0..=u16::MAX {
+            table.write_entry(port, create_entry(port)).unwrap();
+        }
+        for ports in [0..=u16::MAX, 1..=u16::MAX, 7..=7, 1000..=2023, 1000..=2024] {
+            let mut entries = Vec::new();
+            let visit = |port, entry| entries.push((port, entry));
+            table.visit_entries(ports.clone(), visit).unwrap();
+            let expected = Vec::from_iter(ports.map(|port| (port, create_entry(port))));
+            assert_eq!(entries, expected);
+        }
+    }
 
     #[test]
     fn a_write_of_only_the_time_takes_a_port_from_its_earlier_owner() {
