@@ -17,6 +17,7 @@ ENTRIES = [
     create_regression("messages.check_new_messages_beside_refused_ones"),
     create_check("messages.check_order_of_refused_messages", "streams that open together can pass each other"),
     create_regression("messages.check_descriptors_of_refused_messages"),
+    create_check("messages.check_message_at_replacement_of_whole_backend", "no gateway knows that the connector has ended"),
 ]
 # fmt: on
 

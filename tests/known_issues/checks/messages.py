@@ -1,6 +1,7 @@
 """The message of a client that has closed arrives once, or its loss is counted."""
 
 import contextlib
+import shutil
 import signal
 import socket
 import time
@@ -215,7 +216,9 @@ def check_message_for_unreachable_gateway(has_trigger: bool) -> None:
     assert_delivery(agent, received, [b"message"])
 
 
-def check_message_at_crash_of_whole_backend(has_trigger: bool) -> None:
+def check_message_at_crash_of_whole_backend(
+    has_trigger: bool, keeps_state: bool = True
+) -> None:
     """Restarted gateways know that a connector has restarted, so its feed is reset and its message is counted."""
     services = [Service(each.port, "realtime", True) for each in (RECORDS, FEED)]
     testbed, link = Testbed(services, gateway_count=2, connector_count=2), Link(40)
@@ -229,6 +232,8 @@ def check_message_at_crash_of_whole_backend(has_trigger: bool) -> None:
     for daemon in daemons:
         daemon.stop_process()
     for daemon in daemons:
+        if not keeps_state:
+            shutil.rmtree(daemon.config["state_directory"])
         daemon.start_process()
     link.is_blocked = False
     # Without an answer from the gateways, the reset comes after 15 s.
@@ -243,6 +248,11 @@ def check_message_at_crash_of_whole_backend(has_trigger: bool) -> None:
         lambda: len(received) + get_forward_status(agent)["dropped_message_count"] == 1,
         10,
     ), "the message has neither arrived nor been counted"
+
+
+def check_message_at_replacement_of_whole_backend(has_trigger: bool) -> None:
+    """Likewise if they start with empty state directories."""
+    check_message_at_crash_of_whole_backend(has_trigger, keeps_state=False)
 
 
 def send_through_refusals(has_trigger: bool, has_connector: bool) -> list[int]:
