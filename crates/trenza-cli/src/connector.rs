@@ -21,6 +21,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures_util::future::OptionFuture;
 use tokio::net::UnixStream;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{error, info};
@@ -43,7 +44,7 @@ use self::snapshot::{Snapshot, WaitingStreams};
 use self::stop_records::StopRecords;
 use self::streams::StreamTable;
 use self::tunnel::Tunnel;
-use self::upgrade::{Upgrader, check_upgrade};
+use self::upgrade::{CHECK_TIMEOUT, Upgrader, check_upgrade};
 use crate::certificates::ListInbox;
 use crate::check::monitor_credentials;
 use crate::config::{Config, ConnectorConfig, FixedKeys, Role};
@@ -218,6 +219,11 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
                     }));
                 }
                 Signal::SIGUSR2 => {
+                    // The `execve` would end an earlier reload before its result is logged.
+                    let reload = OptionFuture::from(pending_reload.as_mut());
+                    if timeout(CHECK_TIMEOUT, reload).await.is_ok() {
+                        pending_reload = None;
+                    }
                     let Err(error) = upgrader.replace_program(&context, &endpoint).await;
                     error!(
                         error = format!("{error:#}"),

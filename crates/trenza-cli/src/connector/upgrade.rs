@@ -30,7 +30,7 @@ use crate::check::check_credentials;
 use crate::config::{Config, ConnectorConfig, Role};
 use crate::daemon::{build_transport_config, flush_log};
 
-const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A program that ignores its arguments also exits with 0, so only this output is a consent.
 const CHECK_ANSWER: &str = "ready to upgrade\n";
 /// The longest wait for connections to services that are being opened. The next program repeats the others.
