@@ -65,6 +65,11 @@ impl Edge {
             Refusal::Unreachable => DropReason::Unreachable,
             Refusal::TooBig => DropReason::TooBig,
         });
+        // The other end may regard the connection as open, and an error for a SYN-ACK would abort it.
+        let is_open = packet.headers.get_tcp().is_some_and(|tcp| !tcp.is_opening);
+        if is_open && matches!(refusal, Refusal::Unreachable) {
+            return;
+        }
         let spend = |time| {
             let time = Instant::from_nanos(time).max(now) + ERROR_INTERVAL;
             (time - now <= ERROR_BURST * ERROR_INTERVAL).then_some(time.as_nanos())

@@ -250,3 +250,18 @@ fn a_better_hub_is_used_only_once_no_flow_could_be_reordered() {
     testbed.advance(Duration::from_secs(60));
     assert_eq!(testbed.vehicle.get_stats().hub_change_count, 1);
 }
+
+#[test]
+fn a_hub_without_streams_refuses_only_new_connections() {
+    let (testbed, hosts) = (&mut Testbed::without_session(), list_hosts()[0]);
+    let ends = hosts.downlink(5000, FEED_PORT);
+    for (packet, error_count) in [
+        (ends.build_syn(), 1),
+        (ends.build_udp(b"command"), 1),
+        (finish_tcp(ends.start_tcp(0).syn().ack(1), b""), 0),
+        (ends.build_segment(1, b"reply"), 0),
+    ] {
+        assert!(testbed.send_downlink(&packet).is_empty());
+        assert_eq!(testbed.hub_device.take_packets().len(), error_count);
+    }
+}
