@@ -7,6 +7,7 @@ use super::Connection;
 use crate::context::EndpointContext;
 use crate::control::Control;
 use crate::link::PeerId;
+use crate::overload::InputQueue;
 use crate::timer::TimerState;
 use crate::wire::ConnectionId;
 use crate::{Class, ClassSet, Event, PeerIdentity};
@@ -55,6 +56,14 @@ pub(crate) struct Registration {
 }
 
 impl Registration {
+    /// Server: the queue in which the connection's datagrams wait.
+    pub(crate) fn input_queue(&self) -> InputQueue {
+        match self.uses_feed_queue {
+            true => InputQueue::Feed,
+            false => InputQueue::General,
+        }
+    }
+
     /// Whether the application holds the connection, other than as a standby.
     pub(crate) fn is_in_service(&self) -> bool {
         self.is_held && !self.is_standby

@@ -100,7 +100,12 @@ impl Endpoint {
             connection.update(context);
             let urgent_time = connection.get_urgent_time(context.now);
             let is_urgent = urgent_time <= context.now && may_send;
-            let deadline = connection.get_deadline(context).min(if is_urgent {
+            let deadline = context.overload.defer_deadline(
+                context.now,
+                connection.registration.input_queue(),
+                connection.get_deadline(context),
+            );
+            let deadline = deadline.min(if is_urgent {
                 Instant::NEVER
             } else {
                 urgent_time

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Link;
-use crate::overload::REPORT_LIFETIME;
+use crate::overload::{MIN_BULK_RATE, REPORT_LIFETIME};
 use crate::rate_limit::RateLimit;
 use crate::{Class, Instant};
 
@@ -22,6 +22,8 @@ pub(super) struct BulkLimit {
     /// In bytes per second.
     rate: u64,
     end_time: Instant,
+    /// Whether the gateway's own feed queue was delayed at the latest report.
+    is_feed_queue_delayed: bool,
     /// Until when data last waited for `pacer`.
     wait_end: Instant,
     pacer: RateLimit<BURST_MS>,
@@ -35,10 +37,17 @@ impl BulkLimit {
 
 impl Link {
     pub(crate) fn set_bulk_limit(&mut self, now: Instant, rate: u64) {
+        self.bulk_limit.is_feed_queue_delayed = rate < MIN_BULK_RATE;
         let connection_count = self.queue.waiter_count(Class::Bulk);
         let rate = rate * connection_count.clamp(1, MAX_CONNECTION_COUNT) as u64;
         self.bulk_limit.rate = rate.max(self.congestion.rate() / MIN_SHARE_DIVISOR + 1);
         self.bulk_limit.end_time = now + REPORT_LIFETIME;
+    }
+
+    /// Whether the gateway reads `realtime` packets late. Their copies on a second link then pass the same
+    /// queue, and are a third of it.
+    pub(crate) fn is_feed_queue_delayed(&self, now: Instant) -> bool {
+        self.bulk_limit.is_feed_queue_delayed && now < self.bulk_limit.end_time
     }
 
     /// When data of `class` may leave, if the congestion controller permits it at `send_time`.

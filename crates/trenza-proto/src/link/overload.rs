@@ -6,11 +6,10 @@ use std::time::Duration;
 use super::{Link, ProbeRole};
 use crate::Instant;
 use crate::congestion::RttEstimator;
-use crate::overload::REPORT_LIFETIME;
+use crate::overload::{MAX_CREDITED_DELAY, REPORT_LIFETIME};
 
 /// A standby gateway's report of a severe queue counts until the link's next probe.
 const STANDBY_REPORT_LIFETIME: Duration = Duration::from_millis(2500);
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
 /// Covers a growing queue, and leaves the recovery bound time for four retransmissions.
 const MAX_GROWTH_ALLOWANCE: Duration = Duration::from_millis(100);
 /// A queue of this length shows that the gateway's limits are insufficient.
@@ -49,7 +48,7 @@ impl Link {
     }
 
     /// Whether `realtime` data on this link gets no second copy and no stall probe. What goes to a standby
-    /// gateway is itself redundant, whereas a feed needs its copies to pass the primary's full queue.
+    /// gateway is itself redundant, whereas a feed waits for what goes to the primary.
     pub(crate) fn must_shed_copies(&self, now: Instant) -> bool {
         self.overload.is_severe(now) && self.is_to_standby_gateway()
     }
@@ -64,7 +63,7 @@ impl Link {
 
 impl LinkOverload {
     fn set_queue_delay(&mut self, now: Instant, queue_delay: Duration) {
-        self.queue_delay = queue_delay.min(MAX_QUEUE_DELAY);
+        self.queue_delay = queue_delay.min(MAX_CREDITED_DELAY);
         self.end_time = now + REPORT_LIFETIME;
         if self.is_severe(now) {
             self.severe_end_time = now + SEVERE_REPORT_LIFETIME;

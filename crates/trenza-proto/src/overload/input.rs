@@ -96,6 +96,13 @@ impl QueueMeter {
         delay * u32::from(delay > MAX_QUEUE_DELAY)
     }
 
+    /// The excessive delay, up to the time for which the backlog has lasted. The old datagrams that a
+    /// pause leaves behind are read at once, and delay no later one for that long.
+    pub(super) fn get_lasting_delay(&self, now: Instant) -> Duration {
+        let duration = now - self.backlog_start.unwrap_or(now);
+        self.get_excessive_delay().min(duration)
+    }
+
     pub(super) fn finish_round(&mut self) -> QueueRound {
         let next_round = QueueRound {
             standing_delay: self.delay,

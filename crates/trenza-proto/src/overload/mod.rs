@@ -28,6 +28,10 @@ use crate::Instant;
 pub(crate) const MIN_CLIENT_COUNT: usize = 12;
 /// How long one report counts. A vehicle's probes are answered more often.
 pub(crate) const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+/// No timeout grows by more than this for a queue.
+pub(crate) const MAX_CREDITED_DELAY: Duration = Duration::from_secs(2);
+/// The `bulk` rate while feeds wait. No other report has a rate below `MIN_BULK_RATE`.
+const FEED_DELAY_BULK_RATE: u64 = MIN_BULK_RATE / 2;
 /// A round with enough RTT samples or with a measured queue ends after the first duration, any other
 /// after the second.
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
@@ -98,6 +102,19 @@ impl OverloadController {
         !self.queues[queue as usize].get_excessive_delay().is_zero()
     }
 
+    /// When the timer for `deadline` of a connection in `queue` expires. What has arrived by a deadline
+    /// usually cancels it, so the timer waits until that has been read. The timers of late connections
+    /// would otherwise take the time that the worker needs for their input.
+    pub(crate) fn defer_deadline(
+        &self,
+        now: Instant,
+        queue: InputQueue,
+        deadline: Instant,
+    ) -> Instant {
+        let delay = self.queues[queue as usize].get_lasting_delay(now);
+        deadline + delay.min(MAX_CREDITED_DELAY)
+    }
+
     /// The longest delay that a client's datagram meets, or zero if that is harmless.
     pub(crate) fn get_queue_delay(&self) -> Duration {
         self.get_measured_delay().max(self.upstream.delay())
@@ -110,7 +127,10 @@ impl OverloadController {
         let presumed_delay = self.presumed_delay * u32::from(now < self.presumption_end);
         is_due.then(|| Report {
             queue_delay: self.get_queue_delay().max(presumed_delay),
-            bulk_rate: self.limits.bulk_rate(),
+            bulk_rate: match self.is_queue_delayed(InputQueue::Feed) {
+                true => FEED_DELAY_BULK_RATE,
+                false => self.limits.bulk_rate(),
+            },
         })
     }
 

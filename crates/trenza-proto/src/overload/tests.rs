@@ -236,3 +236,39 @@ proptest! {
         prop_assert!((0.9..1.1).contains(&ratio), "ratio = {ratio}");
     }
 }
+
+/// Reads a backlog with `delay` from `queue` for `duration_ms`.
+fn read_backlog(worker: &mut Worker, queue: InputQueue, delay: Duration, duration_ms: u32) {
+    for _ in 0..duration_ms {
+        worker.now = worker.now + MILLISECOND;
+        (worker.overload).record_input(worker.now, queue, InputSample { delay, ..BACKLOG });
+        worker.overload.update_limits(worker.now, CLIENT_COUNT);
+    }
+}
+
+#[test]
+fn timer_waits_for_the_queue_of_its_own_connection_and_no_longer_than_that_has_lasted() {
+    for (delay_ms, duration_ms, expected_ms) in
+        [(100, 1000, 100), (1500, 41, 40), (5000, 9000, 2000)]
+    {
+        let mut worker = Worker::start(CLIENT_COUNT);
+        worker.now = worker.now + Duration::from_secs(10);
+        let delay = Duration::from_millis(delay_ms);
+        read_backlog(&mut worker, InputQueue::General, delay, duration_ms);
+        let now = worker.now;
+        let deferrals_ms = [InputQueue::General, InputQueue::Feed]
+            .map(|queue| (worker.overload.defer_deadline(now, queue, now) - now).as_millis());
+        assert_eq!(deferrals_ms, [expected_ms, 0]);
+    }
+}
+
+#[test]
+fn only_a_delayed_feed_queue_reports_less_than_the_minimum_bulk_rate() {
+    for (queue, expected) in [(InputQueue::General, false), (InputQueue::Feed, true)] {
+        let mut worker = Worker::start(CLIENT_COUNT);
+        read_backlog(&mut worker, queue, DELAY, 5000);
+        assert_eq!(worker.get_upload_rate(0) < MIN_BULK_RATE, expected);
+        (worker.overload).record_input(worker.now, queue, InputSample::default());
+        assert_eq!(worker.get_upload_rate(0), MIN_BULK_RATE);
+    }
+}

@@ -150,7 +150,8 @@ impl Scheduler<'_> {
             return;
         }
         if !self.redundancy.has_budget(now)
-            || (context.links.get(own.link)).is_some_and(|link| link.must_shed_copies(now))
+            || (context.links.get(own.link))
+                .is_some_and(|link| link.must_shed_copies(now) || link.is_feed_queue_delayed(now))
             || is_routine_standby_report(&context.links, own.link, chunk)
         {
             return;

@@ -92,18 +92,14 @@ impl PathValidator<'_> {
         candidate.local_sequence = Some(source.local_sequence);
         if candidate.result.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
-            // Responses to earlier challenges are still in the worker's queue.
-            let queue_delay = context.overload.get_queue_delay();
             // A second challenge saves a timeout if one is lost. Our client's probes also cause one.
             let is_urgent = !(self.owner.has_spare_route && self.owner.has_fleet_extension);
             let validation = candidate.validation.get_or_insert_with(|| {
-                Validation::new(
-                    1 + u8::from(is_urgent),
-                    challenge_timeout + queue_delay,
-                    timeout,
-                )
+                Validation::new(1 + u8::from(is_urgent), challenge_timeout, timeout)
             });
-            let spacing = super::get_challenge_spacing(probe_timeout) + queue_delay;
+            // Responses to earlier challenges are still in the worker's queue.
+            let spacing =
+                super::get_challenge_spacing(probe_timeout) + context.overload.get_queue_delay();
             validation.on_packet_received(now, spacing);
         }
     }

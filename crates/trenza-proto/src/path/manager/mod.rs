@@ -76,7 +76,8 @@ impl PathOwner {
         Link::new(context.now, peer, route, context.config.congestion, role)
     }
 
-    /// The standard PTO of `link`, or else of an address without an RTT sample.
+    /// The standard PTO of `link`, or else of an address without an RTT sample. It includes the wait of an
+    /// answer in the worker's own queue.
     pub(crate) fn get_standard_timeout(
         &self,
         context: &EndpointContext,
@@ -84,7 +85,7 @@ impl PathOwner {
     ) -> Duration {
         let link = link.and_then(|link| context.links.get(link));
         let rtt = link.map_or(RttEstimator::new(INITIAL_RTT), |link| link.rtt);
-        compute_standard_timeout(&rtt, self.max_ack_delay)
+        compute_standard_timeout(&rtt, self.max_ack_delay) + context.overload.get_queue_delay()
     }
 }
 
