@@ -13,6 +13,7 @@ use crate::stall::policy::{
     StreamContent,
 };
 use crate::stall::{Attempt, ProbeTarget};
+use crate::stream::quantum::MIN_QUANTUM;
 use crate::stream::{ProbeRange, WrittenChunk};
 use crate::wire::Writer;
 use crate::{Class, ClassSet, Instant, StreamId};
@@ -232,6 +233,14 @@ impl StallRecovery<'_> {
         let share = match content {
             StreamContent::Messages if may_finish => turn.share.max(BACKLOG_LENGTH),
             _ => turn.share,
+        };
+        // An overloaded gateway pays for each frame, however short, and its link is not the bottleneck.
+        let is_overloaded = |link: &Link| link.overload.is_severe(self.now);
+        let min_length = match content {
+            StreamContent::Messages if self.links.get(turn.link).is_some_and(is_overloaded) => {
+                MIN_QUANTUM
+            }
+            _ => min_length,
         };
         let range = policy::select_range(content, probe.attempt, share, min_length);
         self.streams
