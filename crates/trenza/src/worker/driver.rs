@@ -10,11 +10,13 @@ use std::time::Duration;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
-use trenza_proto::{Endpoint, Families, FourTuple, Instant, InterfaceId, WorkerMessage};
+use trenza_proto::{
+    Endpoint, Families, FourTuple, InputQueue, Instant, InterfaceId, WorkerMessage,
+};
 
 use super::input::{INPUT_QUEUES, InputState, get_socket_id};
 use super::moderation::Moderator;
-use super::sinks::ReadySink;
+use super::sinks::{ReadySink, SinkBacklog};
 use super::sockets::Sockets;
 use super::timer_budget::TimerBudget;
 use super::{Delivery, Phase, State, Worker};
@@ -49,6 +51,7 @@ pub(crate) struct Driver {
     commands: Vec<Command>,
     deliveries: Vec<Delivery>,
     ready_sinks: Vec<ReadySink>,
+    sink_backlog: SinkBacklog,
     timer: Pin<Box<Sleep>>,
     timer_budget: TimerBudget,
     server: Option<Server>,
@@ -88,6 +91,7 @@ impl Driver {
             commands: Vec::new(),
             deliveries: Vec::new(),
             ready_sinks: Vec::new(),
+            sink_backlog: SinkBacklog::default(),
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
             timer_budget: TimerBudget::default(),
             server: None,
@@ -168,7 +172,7 @@ impl Driver {
         drop(state);
 
         self.sockets.send_batches();
-        worker.write_to_sinks(&mut self.ready_sinks);
+        is_busy |= self.write_to_sinks(&worker, has_stopped || suspension.is_some());
         self.deliver_connections();
         if let Some(request) = suspension {
             request.block_thread(&worker, &mut self.sockets);
@@ -181,6 +185,18 @@ impl Driver {
         } else {
             Poll::Pending
         }
+    }
+
+    /// A server's writes for the general queue share that queue's turns, unless this `is_last_step`.
+    /// Returns whether any are left.
+    fn write_to_sinks(&mut self, worker: &Worker, is_last_step: bool) -> bool {
+        let slice_length = match self.server.is_some() && !is_last_step {
+            true => RECEIVE_BATCH_SIZE * usize::from(self.input.should_read(InputQueue::General)),
+            false => usize::MAX,
+        };
+        let serve = |sink: &ReadySink, is_within_limit| worker.serve_sink(sink, is_within_limit);
+        (self.sink_backlog).serve_sinks(&mut self.ready_sinks, slice_length, serve);
+        !self.sink_backlog.is_empty()
     }
 
     /// Client: reads one batch from each interface.
@@ -202,8 +218,15 @@ impl Driver {
     /// Server: reads one batch from each input queue whose turn it is.
     fn read_input_queues(&mut self, context: &mut Context, worker: &Worker) -> ReadOutcome {
         let (mut outcome, mut datagram_count, mut last_read) = (ReadOutcome::default(), 0, None);
+        // The general queue waits for its sinks, so that no reset overtakes the bytes that were acknowledged.
+        if !self.sink_backlog.is_empty() {
+            outcome.has_input_backlog = true;
+            let (sample, (mut state, now)) = (self.input.measure_unfinished_batch(), worker.lock());
+            (state.endpoint).record_input(now, InputQueue::General, sample);
+        }
         for queue in INPUT_QUEUES {
             if self.input.should_read(queue)
+                && (queue == InputQueue::Feed || self.sink_backlog.is_empty())
                 && let Poll::Ready(has_more) =
                     self.sockets
                         .poll_receive(context, get_socket_id(queue), &mut self.received)

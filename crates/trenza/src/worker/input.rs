@@ -22,11 +22,18 @@ pub(super) struct InputState {
     total_drop_counts: [u32; 2],
     /// The consecutive reads that have not emptied the feed queue.
     feed_run_length: u32,
+    /// Of the last message that was read from the general queue.
+    general_arrival: Arrival,
 }
 
 impl InputState {
     pub fn should_read(&self, queue: InputQueue) -> bool {
         queue == InputQueue::Feed || self.feed_run_length.is_multiple_of(InputQueue::FEED_WEIGHT)
+    }
+
+    /// Measures the general queue while the work of its last batch is unfinished.
+    pub fn measure_unfinished_batch(&mut self) -> InputSample {
+        self.record_read(InputQueue::General, self.general_arrival, true)
     }
 
     /// Records a read from `queue`, whose last message has `arrival`.
@@ -38,6 +45,8 @@ impl InputState {
     ) -> InputSample {
         if queue == InputQueue::Feed {
             self.feed_run_length = self.feed_run_length.wrapping_add(1) * u32::from(has_backlog);
+        } else {
+            self.general_arrival = arrival;
         }
         let known_count = &mut self.total_drop_counts[queue as usize];
         let total_count = arrival.total_drop_count.unwrap_or(*known_count);

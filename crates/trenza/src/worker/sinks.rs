@@ -1,5 +1,9 @@
 //! Passes the bytes that a round has received to the sinks of their streams.
+//!
+//! Invariant: a feed waits for at most one slice of the other classes' writes. A datagram can hold frames of
+//! dozens of streams, each of which costs a system call, so a batch of datagrams does not bound that wait.
 
+use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use trenza_proto::{Class, ConnectionHandle, ConnectionRef, ReadError, StreamId};
@@ -9,30 +13,53 @@ use super::{Entry, Worker};
 use crate::sink::with_shared_buffer;
 
 /// Further streams of one connection are left to their tasks, so that a burst of thousands does not
-/// delay the worker's other connections.
-const MAX_STREAMS_PER_CONNECTION: usize = 32;
+/// delay the worker's other connections. Fewer tasks would run without a break for the feeds.
+const MAX_STREAMS_PER_CONNECTION: usize = 128;
 /// A longer backlog is left to the stream's task, for the same reason.
 const MAX_READS_PER_STREAM: usize = 6;
 
 /// A readable stream whose reader waits and has a sink.
+#[derive(Clone, Copy)]
 pub(super) struct ReadySink {
     pub class: Class,
     pub connection: ConnectionHandle,
     pub stream: StreamId,
 }
 
-impl Worker {
-    /// Serves and removes all of `sinks`, highest class first.
-    pub(super) fn write_to_sinks(&self, sinks: &mut Vec<ReadySink>) {
+/// The sinks that are not `realtime` and wait for their slice, each with whether the worker may write to it.
+#[derive(Default)]
+pub(super) struct SinkBacklog(VecDeque<(ReadySink, bool)>);
+
+impl SinkBacklog {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Takes all of `sinks`, highest class first. Serves the `realtime` ones, and `slice_length` others.
+    pub fn serve_sinks(
+        &mut self,
+        sinks: &mut Vec<ReadySink>,
+        slice_length: usize,
+        mut serve: impl FnMut(&ReadySink, bool),
+    ) {
         sinks.sort_unstable_by_key(|sink| (sink.class, sink.connection.index()));
         for group in sinks.chunk_by(|first, second| first.connection == second.connection) {
             for (index, sink) in group.iter().enumerate() {
-                self.serve_sink(sink, index < MAX_STREAMS_PER_CONNECTION);
+                let is_within_limit = index < MAX_STREAMS_PER_CONNECTION;
+                match sink.class {
+                    Class::Realtime => serve(sink, is_within_limit),
+                    _ => self.0.push_back((*sink, is_within_limit)),
+                }
             }
         }
         sinks.clear();
+        for (sink, is_within_limit) in self.0.drain(..slice_length.min(self.0.len())) {
+            serve(&sink, is_within_limit);
+        }
     }
+}
 
+impl Worker {
     /// Queues a prefix of `bytes` and returns its length. The caller may hold any worker's lock, so
     /// this does not wait for one.
     pub fn try_write(&self, handle: ConnectionHandle, id: StreamId, bytes: &[u8]) -> usize {
@@ -55,7 +82,7 @@ impl Worker {
         length.unwrap_or(0)
     }
 
-    fn serve_sink(&self, sink: &ReadySink, is_within_limit: bool) {
+    pub(super) fn serve_sink(&self, sink: &ReadySink, is_within_limit: bool) {
         // Locking for each stream detects a pause that has happened since the previous one.
         let (mut state, now) = self.lock();
         let required_token = state.get_required_ping_token();

@@ -1,8 +1,10 @@
 use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use trenza::*;
+use trenza_proto::pki::Authority;
 
 use crate::support::*;
 
@@ -136,5 +138,69 @@ fn a_send_stream_as_a_sink_relays_and_counts_the_bytes_until_it_has_finished() {
         assert_eq!(sink.try_write(b"late"), 0);
         // `open_stream` has written one byte.
         assert_eq!(relay_send.written_offset(), 1 + expected.len() as u64);
+    });
+}
+
+/// Records the class of each write. A `standard` write takes a millisecond, like a slow system call.
+struct OrderSink {
+    class: Class,
+    order: Arc<Mutex<Vec<Class>>>,
+}
+
+impl StreamSink for OrderSink {
+    fn try_write(&self, bytes: &[u8]) -> usize {
+        self.order.lock().unwrap().push(self.class);
+        std::thread::sleep(Duration::from_millis(
+            (self.class == Class::Standard).into(),
+        ));
+        bytes.len()
+    }
+}
+
+#[test]
+fn a_feed_passes_the_writes_of_a_few_datagrams_with_many_streams() {
+    const CONNECTION_COUNT: usize = 10;
+    const STREAM_COUNT: usize = 100;
+    run_test(async {
+        let authority = Authority::generate().unwrap();
+        let server = Endpoint::server(ServerConfig {
+            worker_count: 1,
+            ..build_server_config(&authority)
+        })
+        .unwrap();
+        let config = build_client_config(&authority, "ambulance-001", &server);
+        let (client, order) = (Endpoint::client(config).unwrap(), Arc::default());
+        let (mut senders, mut receivers) = (Vec::new(), Vec::new());
+        let layout = [(Class::Standard, STREAM_COUNT); CONNECTION_COUNT];
+        for (class, stream_count) in layout.into_iter().chain([(Class::Realtime, 1)]) {
+            let pair = Pair {
+                client: client.connect(class).await.unwrap(),
+                server: server.accept().await.unwrap(),
+            };
+            for _ in 0..stream_count {
+                let (client_halves, (send, mut receive)) = pair.open_stream().await;
+                let order = Arc::clone(&order);
+                let sink = Arc::new(OrderSink { class, order });
+                receive.set_sink(&sink);
+                let context = &mut Context::from_waker(Waker::noop());
+                assert!(pin!(receive.read_with(|_| ())).poll(context).is_pending());
+                senders.push(client_halves);
+                receivers.push((send, receive, sink));
+            }
+        }
+        let ((feed, _), others) = senders.split_last_mut().unwrap();
+        for (send, _) in others {
+            send.write_all(b"x").await.unwrap();
+        }
+        let count_writes = || order.lock().unwrap().len();
+        wait_until(|| count_writes() > 0).await;
+        feed.write_all(b"x").await.unwrap();
+        wait_until(|| count_writes() == CONNECTION_COUNT * STREAM_COUNT + 1).await;
+        let order = order.lock().unwrap();
+        let position = order.iter().position(|class| *class == Class::Realtime);
+        assert!(
+            position.unwrap() < order.len() * 3 / 4,
+            "position = {position:?}"
+        );
     });
 }
