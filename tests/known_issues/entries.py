@@ -63,8 +63,13 @@ def create_regression(function, marks=()):
 
 
 def create_lab_run(name, arguments, reason, strict=False, marks=()):
-    """Any change of packets can make a seed pass, so a run of few seeds is not `strict`."""
+    """A simulation is deterministic, and so `strict`. It fails for as long as one of its seeds does."""
     return create_entry(name, f"run_lab.py {arguments}", reason, strict, marks)
+
+
+def create_lab_regression(name, arguments):
+    """A run in which every promise must hold."""
+    return pytest.param(["run_lab.py", *arguments.split()], id=name)
 
 
 def run_entry(command):
