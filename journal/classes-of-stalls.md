@@ -3,7 +3,7 @@
 ## Problem
 
 `explore` should fail at most 10 of 100,000 schedules, and failed 40 of the 10,000 from seed 983,000,000. Every failure is a stall; none loses or alters a byte.
-The [earlier 0.1%](causes-of-random-stalls.md) came from a checker that excused faults of gateways. Those are now about four fifths of the failures.
+The [earlier 0.1%](causes-of-random-stalls.md) came from a checker that excused faults of gateways. Those are now three quarters of the failures or more.
 
 ## Classes
 
