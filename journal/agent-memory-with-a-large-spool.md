@@ -30,3 +30,25 @@ A peak that an immediate purge did not lower had shown that the memory was live.
 A copy of the same executable had 2 MiB more mapped code. It took 33 MiB on ext4, against 41 to 44 at c840116, and 34 in one of three runs of the check, so the limit is not yet met reliably.
 
 **Tests.** `ten_thousand_spooled_files_add_at_most_16_mib`. `memory_with_large_backlog` remains the expected failure.
+
+## One large upload
+
+The test of a 250 MB upload limited the agent's whole peak to 32 MiB. With the event history, a development build took 33 to 38 MiB, of which 22 to 26 were mapped code that varies with the page cache.
+Counting that code as 17 MiB left 16 MiB for data, where the test had left 12.5 when it last passed. The data took 10 to 15 MiB, because only the gateway's window of 16 MiB bounded the bytes in flight.
+
+| Option | Result |
+| --- | --- |
+| mimalloc's `purge_delay` 0 | Rejected. `VmHWM` fell by 1 MiB, but `RssAnon`, sampled every 2 ms, still reached 9.8 to 12.9 MiB: the kernel records its peak inexactly when pages are freed. It had up to ten times the page faults |
+| Drop the start-up's code pages with `madvise` | Not built: the kernel can reclaim them anyway, so only the figure would fall |
+| Limit an upload's unacknowledged bytes | Kept, at 2 MiB. On loopback, the data reached 12.4 MiB with 4 MiB, and was 9.8 to 11.2 in 59 of 60 runs with 2 MiB |
+| Turn huge pages off before the log's set-up | No effect. The one other run had 12.9 MiB: 30 of 1,000 starts get a huge page in a mapping of 2.25 MiB, which exists before either point. The test discounts that page |
+
+| Limit | 150 MB on links of 100, 50 and 30 Mbit/s with 1% uplink loss, three runs | Data at the peak, MiB | 40 MB on the vehicle's links, one run |
+| --- | --- | --- | --- |
+| None | 8.5 to 9.5 s | 11.4 to 12.0 | 15.8 s |
+| 4 MiB | 8.3 to 9.4 s | 11.9 to 12.5 | 15.6 s |
+| 3 MiB | 8.4 to 9.3 s | 10.4 to 11.2 | 15.9 s |
+| 2 MiB | 8.5 to 9.4 s | 9.4 to 9.8 | 15.8 s |
+
+These are development builds on a busy machine. The cost is that one upload cannot exceed 2 MiB in a round trip: 168 Mbit/s at 100 ms, and 26 at 650 ms.
+The test now limits a development build's data to 12.5 MiB, and a release build's whole peak to 32 as before.

@@ -1,18 +1,19 @@
 //! Relays uploads from the control socket and the spool to a gateway.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::FutureExt;
-use tokio::io::{BufReader, Interest, copy_buf};
+use tokio::io::{AsyncBufReadExt, BufReader, Interest};
 use tokio::net::UnixStream;
-use tokio::net::unix::WriteHalf;
+use tokio::net::unix::{ReadHalf, WriteHalf};
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::timeout;
 use tracing::{debug, warn};
-use trenza::WriteError;
+use trenza::{SendStream, WriteError};
 use trenza_linux::descriptors::{Priority, check_descriptor};
 use trenza_upload::{AGENT_BUFFER_BUDGET, LocalRelay, UploadCounters, compute_buffer_cost};
 use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, write_message};
@@ -21,6 +22,9 @@ use trenza_wire::upload::{FailureKind, Manifest, Reply};
 
 use super::dialer::{Dialer, Lease};
 
+/// The agent's memory for one upload, which a gateway's window would let grow to 16 MiB. It carries
+/// 168 Mbit/s at an RTT of 100 ms (journal/agent-memory-with-a-large-spool.md).
+const MAX_UNACKNOWLEDGED_LENGTH: u64 = 2 << 20;
 /// How often the sender hears of acknowledged bytes. The gateway reports only whole parts, each of
 /// which takes minutes when higher classes fill the link.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
@@ -141,6 +145,28 @@ async fn run_while_connected<T>(client: &UnixStream, task: impl Future<Output = 
     }
 }
 
+/// Returns at the end of `reader`. A stream's failure is a wrapped [`WriteError`]. Cancel-safe.
+async fn copy_content(
+    reader: &mut BufReader<ReadHalf<'_>>,
+    send: &mut SendStream,
+) -> io::Result<()> {
+    let mut max_offset = 0;
+    loop {
+        let chunk = reader.fill_buf().await?;
+        if chunk.is_empty() {
+            return Ok(());
+        }
+        let end_offset = send.written_offset() + chunk.len() as u64;
+        if end_offset > max_offset {
+            let offset = end_offset.saturating_sub(MAX_UNACKNOWLEDGED_LENGTH);
+            send.acknowledged(offset).await.map_err(io::Error::other)?;
+            max_offset = send.acknowledged_offset() + MAX_UNACKNOWLEDGED_LENGTH;
+        }
+        let length = send.write(chunk).await.map_err(io::Error::other)?;
+        reader.consume(length);
+    }
+}
+
 async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) -> Result<Reply> {
     let start_offset = (!manifest.has_several_parts()).then_some(0);
     let size = manifest.size;
@@ -161,12 +187,11 @@ async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) ->
         acknowledged_length: 0,
     });
     let relay_content = async {
-        // `copy_buf` has no buffer of its own, so a timeout loses no bytes.
         let mut reader = BufReader::new(client_reader);
         let mut silence = Duration::ZERO;
         loop {
             let written_offset = send.written_offset();
-            match timeout(PROGRESS_INTERVAL, copy_buf(&mut reader, &mut send)).await {
+            match timeout(PROGRESS_INTERVAL, copy_content(&mut reader, &mut send)).await {
                 Err(_) => {
                     watch_sender(reader.get_ref().as_ref())
                         .now_or_never()

@@ -22,29 +22,42 @@ fn read_process_file(node: &Node, name: &str) -> String {
 }
 
 pub fn get_peak_memory_mib(node: &Node) -> u64 {
-    read_status_mib(node, "VmHWM:")
+    read_status_kib(node, "VmHWM:") / 1024
 }
 
-/// The peak memory that `node` would have as a release build, whose resident code is smaller.
-fn estimate_release_memory_mib(node: &Node) -> u64 {
-    const RELEASE_CODE_MIB: u64 = 17;
-    let peak_mib = get_peak_memory_mib(node);
-    if cfg!(debug_assertions) {
-        peak_mib - read_status_mib(node, "RssFile:").saturating_sub(RELEASE_CODE_MIB)
-    } else {
-        peak_mib
+/// A release build's whole peak is limited to 32 MiB. A development build's code alone takes 22 to
+/// 26 MiB, depending on the page cache, so there the rest gets the 12.5 MiB that
+/// the same limit left while that code took 20.5.
+#[track_caller]
+fn assert_agent_memory(agent: &Node) {
+    let [peak_kib, code_kib] = ["VmHWM:", "RssFile:"].map(|label| read_status_kib(agent, label));
+    let padding_kib = measure_huge_page_padding_kib(agent);
+    println!("peak_kib = {peak_kib}, code_kib = {code_kib}, padding_kib = {padding_kib}");
+    match cfg!(debug_assertions) {
+        true => assert!(peak_kib - code_kib - padding_kib <= 12_800),
+        false => assert!(peak_kib / 1024 <= 32),
     }
 }
 
-fn read_status_mib(node: &Node, label: &str) -> u64 {
-    let status = read_process_file(node, "status");
-    let (_, rest) = status.split_once(label).unwrap();
-    rest.split_whitespace()
-        .next()
-        .unwrap()
-        .parse::<u64>()
-        .unwrap()
-        / 1024
+/// In 3% of all starts, a small mapping is aligned by chance, and gets a huge page before the agent can
+/// turn those off. The allocator's arena is larger.
+fn measure_huge_page_padding_kib(agent: &Node) -> u64 {
+    let mappings = read_process_file(agent, "smaps");
+    let has_huge_page = mappings.split_inclusive("VmFlags:").any(|mapping| {
+        mapping.contains("Size:")
+            && parse_kib(mapping, "\nSize:") < 4096
+            && parse_kib(mapping, "AnonHugePages:") > 0
+    });
+    2048 * u64::from(has_huge_page)
+}
+
+fn read_status_kib(node: &Node, label: &str) -> u64 {
+    parse_kib(&read_process_file(node, "status"), label)
+}
+
+fn parse_kib(text: &str, label: &str) -> u64 {
+    let (_, rest) = text.split_once(label).unwrap();
+    rest.split_whitespace().next().unwrap().parse().unwrap()
 }
 
 /// The sum of `utime` and `stime`, which count ticks of 10 ms (proc_pid_stat(5)).
@@ -219,7 +232,7 @@ fn measure_upload(
     let start = Instant::now();
     upload(&testbed, &paths);
     let duration = start.elapsed();
-    let agent_mib = estimate_release_memory_mib(&testbed.agents[0]);
+    let agent_mib = get_peak_memory_mib(&testbed.agents[0]);
     let gateway_mib = get_peak_memory_mib(&testbed.gateways[0]);
     println!(
         "{} files: {duration:.1?}, agent {agent_mib} MiB, gateway {gateway_mib} MiB",
@@ -229,7 +242,8 @@ fn measure_upload(
         let stored = testbed.get_upload_path(0, path.file_name().unwrap().to_str().unwrap());
         run_successfully(Command::new("cmp").args([path, &stored]));
     }
-    assert!(agent_mib <= 32 && gateway_mib <= 128);
+    assert_agent_memory(&testbed.agents[0]);
+    assert!(gateway_mib <= 128);
 }
 
 fn create_random_file(directory: &Path, size_mb: usize) -> Vec<PathBuf> {
