@@ -1,9 +1,12 @@
 //! A second NAT behind the emulated ones: a host has one IP address, so each external address and
-//! port of an emulated NAT becomes one port of the host.
+//! port of an emulated NAT becomes a port of the host.
+//!
+//! Invariant: to one node, a port of the host stands for one emulated address. The emulated NATs use
+//! a new port for each node, so those of one IP address share a port, or a large cluster would exhaust them.
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -26,7 +29,10 @@ pub struct Ports {
     /// Has an empty file for each port that any share on this host has used.
     port_directory: PathBuf,
     mappings: Slab<Mapping>,
-    indices: FxHashMap<SocketAddr, usize>,
+    /// The index of the mapping for each emulated address and node.
+    indices: FxHashMap<(SocketAddr, SocketAddr), usize>,
+    /// The index of the newest mapping of each emulated IP address.
+    newest_indices: FxHashMap<IpAddr, usize>,
     /// A socket is closed after one or two such periods without a packet in either direction.
     idle_timeout: Duration,
     last_sweep: Instant,
@@ -39,7 +45,8 @@ pub struct Ports {
 
 struct Mapping {
     socket: UdpSocket,
-    emulated_address: SocketAddr,
+    /// The emulated address that it stands for, by node.
+    emulated_addresses: FxHashMap<SocketAddr, SocketAddr>,
     /// Whether it has carried a packet since the last sweep.
     is_active: bool,
 }
@@ -61,6 +68,7 @@ impl Ports {
             port_directory,
             mappings: Slab::new(),
             indices: FxHashMap::default(),
+            newest_indices: FxHashMap::default(),
             idle_timeout,
             last_sweep: Instant::now(),
             poll: Poll::new()?,
@@ -71,9 +79,10 @@ impl Ports {
     }
 
     fn send_datagram(&mut self, datagram: &Datagram) -> Result<()> {
-        let index = match self.indices.get(&datagram.source) {
+        let (source, node) = (datagram.source, datagram.destination);
+        let index = match self.indices.get(&(source, node)) {
             Some(index) => *index,
-            None => self.open_socket(datagram.source).with_context(|| {
+            None => self.assign_mapping(source, node).with_context(|| {
                 format!(
                     "cannot open socket {} of a thread on {}",
                     self.mappings.len(),
@@ -88,7 +97,20 @@ impl Ports {
         Ok(())
     }
 
-    fn open_socket(&mut self, emulated_address: SocketAddr) -> Result<usize> {
+    fn assign_mapping(&mut self, source: SocketAddr, node: SocketAddr) -> Result<usize> {
+        let newest = self.newest_indices.get(&source.ip()).copied();
+        let is_free = |index: &usize| !self.mappings[*index].emulated_addresses.contains_key(&node);
+        let index = match newest.filter(is_free) {
+            Some(index) => index,
+            None => self.open_socket()?,
+        };
+        self.mappings[index].emulated_addresses.insert(node, source);
+        self.indices.insert((source, node), index);
+        self.newest_indices.insert(source.ip(), index);
+        Ok(index)
+    }
+
+    fn open_socket(&mut self) -> Result<usize> {
         let mut socket = self.bind_unused_port()?;
         let index = self.mappings.vacant_key();
         self.poll
@@ -96,10 +118,9 @@ impl Ports {
             .register(&mut socket, Token(index), Interest::READABLE)?;
         self.mappings.insert(Mapping {
             socket,
-            emulated_address,
+            emulated_addresses: FxHashMap::default(),
             is_active: true,
         });
-        self.indices.insert(emulated_address, index);
         Ok(index)
     }
 
@@ -127,6 +148,7 @@ impl Ports {
         }
         (self.mappings).retain(|_, mapping| std::mem::take(&mut mapping.is_active));
         (self.indices).retain(|_, index| self.mappings.contains(*index));
+        (self.newest_indices).retain(|_, index| self.mappings.contains(*index));
         self.last_sweep = Instant::now();
         Ok(())
     }
@@ -170,9 +192,12 @@ impl Sockets for Ports {
                     Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                     result => result?,
                 };
+                let Some(&destination) = mapping.emulated_addresses.get(&source) else {
+                    continue;
+                };
                 deliver(Datagram {
                     source,
-                    destination: mapping.emulated_address,
+                    destination,
                     payload: self.buffer[..length].to_vec(),
                 });
             }
@@ -202,6 +227,37 @@ mod tests {
                 .map(bind_and_close)
                 .all_unique()
         );
+    }
+
+    #[test]
+    fn addresses_for_different_nodes_share_a_port_and_get_their_own_replies() {
+        let nodes = [(); 3].map(|()| std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+        let directory = tempfile::tempdir().unwrap();
+        let mut ports = Ports::new(Ipv4Addr::LOCALHOST, Duration::MAX, directory.path()).unwrap();
+        // The last address is a rebinding, which the first node must see as a new port.
+        let senders = Vec::from_iter((1..=4).zip(nodes.iter().cycle()));
+        let (mut host_addresses, mut expected, mut replies) = (Vec::new(), Vec::new(), Vec::new());
+        for (port, node) in senders {
+            let datagram = Datagram {
+                source: (Ipv4Addr::new(127, 8, 0, 1), port).into(),
+                destination: node.local_addr().unwrap(),
+                payload: vec![0],
+            };
+            expected.push((datagram.source, datagram.destination));
+            ports.send_datagrams(&mut [datagram]).unwrap();
+            let host_address = node.recv_from(&mut [0]).unwrap().1;
+            node.send_to(&[0], host_address).unwrap();
+            host_addresses.push(host_address);
+        }
+        assert!(host_addresses[..3].iter().all_equal());
+        assert_ne!(host_addresses[3], host_addresses[0]);
+        let deadline = Instant::now() + Duration::from_secs(10);
+        while replies.len() < expected.len() && Instant::now() < deadline {
+            let add_reply = |reply: Datagram| replies.push((reply.destination, reply.source));
+            ports.receive_datagrams(add_reply).unwrap();
+        }
+        replies.sort();
+        assert_eq!(replies, expected);
     }
 
     #[test]
