@@ -17,6 +17,8 @@ use crate::{Connection, ConnectionEvent, StreamSink, WriteError};
 /// A tokio waker points to its task: a header, then the future.
 const TASK_PREFETCH_LENGTH: usize = 1024;
 const SINK_PREFETCH_LENGTH: usize = 192;
+/// The newest stream IDs that are loaded before a search: 16 cache lines.
+const ID_PREFETCH_COUNT: usize = 128;
 
 /// What a future waits for, beside the end of the connection.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -62,7 +64,6 @@ impl SendEnd {
 
 /// A stream of which the application holds at least one half.
 pub(crate) struct StreamEntry {
-    id: StreamId,
     handle_count: u8,
     pub reader: Option<Waker>,
     /// When the bytes arrived for which `reader` was last woken, or `NEVER`.
@@ -97,7 +98,9 @@ pub(super) fn wake_task(waker: &mut Option<Waker>) {
 }
 
 pub(crate) struct Entry {
-    /// Sorted by ID.
+    /// Ascending. They are apart from `streams`, so that each step of a search is not a cache miss.
+    stream_ids: SmallVec<[StreamId; 1]>,
+    /// In the order of `stream_ids`.
     streams: SmallVec<[StreamEntry; 1]>,
     /// A future removes its own element when it ends or is cancelled.
     pub waiters: Slab<(Topic, Option<Waker>)>,
@@ -116,6 +119,7 @@ pub(crate) struct Entry {
 impl Entry {
     pub fn new(connection: &Connection) -> Self {
         Self {
+            stream_ids: SmallVec::new(),
             streams: SmallVec::new(),
             waiters: Slab::with_capacity(1),
             waiter_keys: SmallVec::new(),
@@ -136,6 +140,7 @@ impl Entry {
     /// Starts loading what the entry points to into the CPU cache.
     pub fn prefetch_parts(&self) {
         prefetch_bytes(self.owner.as_ptr(), size_of::<Owner>());
+        prefetch_value(&self.stream_ids[self.streams.len().saturating_sub(ID_PREFETCH_COUNT)..]);
         prefetch_value(&self.streams[self.streams.len().saturating_sub(3)..]);
         self.waiters.get(0).map(prefetch_value);
     }
@@ -159,7 +164,7 @@ impl Entry {
     }
 
     fn find_stream(&self, id: StreamId) -> Result<usize, usize> {
-        self.streams.binary_search_by_key(&id, |stream| stream.id)
+        self.stream_ids.binary_search(&id)
     }
 
     pub fn get_held_stream(&mut self, id: StreamId) -> &mut StreamEntry {
@@ -180,7 +185,6 @@ impl Entry {
             Direction::Unidirectional => 1,
         };
         let stream = StreamEntry {
-            id,
             handle_count,
             reader: None,
             arrival_time: Instant::NEVER,
@@ -191,6 +195,7 @@ impl Entry {
             sink_class: Class::default(),
             waiter_keys: SmallVec::new(),
         };
+        self.stream_ids.insert(index, id);
         self.streams.insert(index, stream);
     }
 
@@ -199,6 +204,7 @@ impl Entry {
         if let Ok(index) = self.find_stream(id) {
             self.streams[index].handle_count -= 1;
             if self.streams[index].handle_count == 0 {
+                self.stream_ids.remove(index);
                 self.streams.remove(index);
             }
         }
