@@ -26,6 +26,7 @@ PGO by itself saves 11% of a gateway's user time and 6% of its total, 14% of a c
 | Gateway CPU time | 0.6 times | 0.88 times: 5.9 thousandths of a core for each vehicle, or 14 cores for the fleet | Missed |
 | The feed's p99.9 age | At most 3 ms more | 41 ms, against 41.5 at best | Met |
 | Vehicles on one worker | 240 | 181 with every goal, at a p99.9 of 40.5 ms (0.4: 92.6). At 199 it is 41.5 ms, but the goodput is 82% (0.4: 80 ms and 67%). One run each | Missed |
+| Vehicles on one 32-core machine | 1,200 | Under 650: [no run was valid](#one-machine) | Missed |
 | Connector CPU time | 0.75 times; 0.5 with Unix services | 0.80; 0.64 | Missed |
 | Gateway memory | 0.7 times | 1.10 times | Missed |
 | Agent at 5 Mbit/s | 3% of a core | 2.0% in all three runs of `trenza-lab bench --cases agent --duration-s 3` (0.4: 3.7, 2.3, 3.3) | Met |
@@ -73,9 +74,44 @@ Anonymous memory of one gateway with 48 vehicles and without huge pages, in MiB,
 - **Huge pages** add 25 MiB to each process in both releases, presumably because each of a gateway's 41 threads has partly used pages of mimalloc. They were the first suspect for the growth, wrongly: it is as large without them.
   They save a tenth of the CPU time, and stay. An arena without huge pages for the threads that are not workers might keep both gains, and was not built.
 
+## Two small changes
+
+Both were in one build without PGO, which alternated with its parent six times as above. One changes only memory and the other only time, so each has its own measure.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The table of source ports is read in chunks of 8 KiB: the two gateways' MiB | 339, 351, 333, 346, 339, 351 | 338, 343, 330, 335, 334, 335 |
+| A connection's stream IDs are in an array of their own, which is prefetched: share of `worker::table` in a gateway's profile | 1.4, 1.4, 1.7% | 1.1, 1.3, 1.2% |
+| The same in a connector's | 2.1, 2.6, 2.3% | 1.4, 1.4, 1.5% |
+
+Neither shows in the total CPU time: 1.69 to 1.93 cores before, and 1.59 to 2.06 after, with the profiler running in half of the runs.
+
+**A wrong guess.** Without huge pages, the first change saved 6 to 9 MiB in one gateway, and we expected it to undo most of the growth. With them it saves 4, because the temporary vectors partly lay in pages that were resident anyway.
+Of the other 14 MiB, 7 are the program's file, and about 5 appear with the status connections. Their cause was not found.
+
+| Not taken | Why |
+| --- | --- |
+| A hash table for the protocol's streams | `StreamTable::get_mut` has 1.2% in all, and the peer chooses the keys |
+| Store blocks of 1 MiB | 3 to 4% of the CPU time, for about half as much memory again |
+| A longer GRO hold, longer polling, and pacing in batches of 5 ms | Each changes the timing of packets, and the first two add 2 to 3 ms to the feed's age. There was no time to repeat the fault scenarios for them |
+
+## One machine
+
+`cost.toml` as above, with three gateways of three workers and a build without PGO; one run each. A run is valid up to a lag of 10 ms.
+
+| Vehicles | Generator's cores; lag p99.9 in ms | Gateways' cores | Monitor age p99.9, ms | Goodput |
+| --- | --- | --- | --- | --- |
+| 649 | 13.6; 13 | 4.9 | 43 | Every check passed |
+| 768 | 16.8; 18 | 6.9 | 85 | 86% |
+| 901 | 17.2; 23 | 7.4 | 106 | 53% |
+| 1,200 | 18.4; 22 | 7.2 | 307 | 23% |
+
+From 768 vehicles, flows also passed their recovery bounds, and messages were still undelivered after the drain of 4 s. No byte was wrong.
+The generator takes 21 thousandths of a core for each vehicle, so 1,200 would need 25 cores for it alone. It was not made cheaper.
+
 ## The tunnel
 
-The same build and machine. Median (worst) of five seeds, or of three in the last row.
+The build with PGO. Median (worst) of five seeds, or of three in the last row.
 
 | Case | Goal | Result | |
 | --- | --- | --- | --- |
@@ -98,3 +134,14 @@ Other traffic, on two links of 10 Mbit/s with 3% loss, beside a feed. These are 
 | 200 CUBIC uploads | 18.2 to 18.4 Mbit/s; Jain's index of 0.99 | 39 to 41 |
 | Connections that each fetch 10 kB | Median 75 to 80 ms, worst 205; none failed | 32 to 38 |
 | DNS queries from new ports | Median 33 ms, worst 88; none lost | 32 to 37 |
+
+500 vehicles in network namespaces each sent a feed and TCP video, 475 Mbit/s in all, through one gateway and one connector of four workers each. The agents alone took about 13 cores of the same machine,
+and its vCPUs waited for the host in all three runs, which used different builds. So the ages are upper bounds, and do not show what the connector can do.
+
+| vCPUs' wait, s | Video, Mbit/s | Feed's age p50, p99, p99.9 in ms | Connector | Gateway |
+| --- | --- | --- | --- | --- |
+| 36 | 475 | 7, 474, 892 | 1.8 cores, 76 MiB | 3.3 cores, 140 MiB |
+| 54, with PGO | 456 | 6, 172, 611 | 1.8 cores, 74 MiB | 3.2 cores, 130 MiB |
+| 292 | 249 | 635, 6,212, 20,236 | 1.3 cores, 84 MiB | 2.6 cores, 136 MiB |
+
+The gateway's workers were four fifths busy, which may explain part of the tail. With 40 vehicles, the p99.9 was 23 ms.
