@@ -150,6 +150,20 @@ fn known_issue_no_flow_stalls_at_a_nat_reboot_on_nodes_that_feeds_keep_80_percen
     assert!(report.is_success(), "{report}");
 }
 
+/// The feeds fit the nodes only without their copies. With those, there are about 1,800 stalls.
+#[test]
+fn feeds_shed_their_copies_on_nodes_that_cannot_carry_them() {
+    let mut scenario = load_sparse_fleet();
+    scenario.node_limit.as_mut().unwrap().packets_per_s = 1150;
+    (scenario.duration_s, scenario.faults) = (55.0, Vec::new());
+    scenario.checks = vec![Check {
+        max: Some(600.0),
+        ..create_stall_check([35.0, 50.0])
+    }];
+    let report = simulate_scenario(scenario);
+    assert!(report.is_success(), "{report}");
+}
+
 /// The node's packets per second from 110 to 120 s. A `fault` lies between 90 and 100 s. No flow may
 /// stall in that window, or from 80 s, when all have connected, until the fault.
 fn measure_final_packet_rate(packet_limit: u32, fault: Option<&str>, seed_offset: u64) -> f64 {

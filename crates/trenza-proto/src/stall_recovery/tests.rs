@@ -7,6 +7,7 @@ use crate::keyed_map::HashKey;
 use crate::link::{Peer, ProbeRole};
 use crate::packet_space::AckPolicy;
 use crate::stall::policy::{FEW_STALLED_COUNT, HEADER_LENGTH, MIN_LENGTH, STALL_TIMEOUT};
+use crate::stream::quantum::MIN_QUANTUM;
 use crate::wire::{TransportParameters, Writer};
 use crate::{Direction, FourTuple, InterfaceId, PathId, Side, StreamId, TransportConfig};
 
@@ -153,6 +154,16 @@ fn one_stream_in_a_probe_gets_its_whole_header() {
     fixture.write_streams(40, 200);
     fixture.advance_time(STALL_TIMEOUT);
     assert_eq!(fixture.write_probe()[..2], [HEADER_LENGTH, MIN_LENGTH]);
+}
+
+#[test]
+fn probe_to_an_overloaded_gateway_has_no_short_frames() {
+    let mut fixture = Fixture::new(Class::Standard, 1);
+    fixture.write_streams(40, 1000);
+    fixture.advance_time(STALL_TIMEOUT);
+    let now = fixture.now;
+    (fixture.get_link(0)).set_queue_delay(now, Duration::from_millis(100));
+    assert_eq!(fixture.write_probe()[..2], [MIN_QUANTUM; 2]);
 }
 
 #[test]
