@@ -161,6 +161,7 @@ impl StreamSink for OrderSink {
 fn a_feed_passes_the_writes_of_a_few_datagrams_with_many_streams() {
     const CONNECTION_COUNT: usize = 10;
     const STREAM_COUNT: usize = 100;
+    const WRITE_COUNT: usize = CONNECTION_COUNT * STREAM_COUNT;
     run_test(async {
         let authority = Authority::generate().unwrap();
         let server = Endpoint::server(ServerConfig {
@@ -172,11 +173,13 @@ fn a_feed_passes_the_writes_of_a_few_datagrams_with_many_streams() {
         let (client, order) = (Endpoint::client(config).unwrap(), Arc::default());
         let (mut senders, mut receivers) = (Vec::new(), Vec::new());
         let layout = [(Class::Standard, STREAM_COUNT); CONNECTION_COUNT];
-        for (class, stream_count) in layout.into_iter().chain([(Class::Realtime, 1)]) {
+        // The feed connects first, since its handshake's connection ID still selects the general queue.
+        for (class, stream_count) in [(Class::Realtime, 1)].into_iter().chain(layout) {
             let pair = Pair {
                 client: client.connect(class).await.unwrap(),
                 server: server.accept().await.unwrap(),
             };
+            pair.server.set_default_class(class);
             for _ in 0..stream_count {
                 let (client_halves, (send, mut receive)) = pair.open_stream().await;
                 let order = Arc::clone(&order);
@@ -188,19 +191,29 @@ fn a_feed_passes_the_writes_of_a_few_datagrams_with_many_streams() {
                 receivers.push((send, receive, sink));
             }
         }
-        let ((feed, _), others) = senders.split_last_mut().unwrap();
-        for (send, _) in others {
-            send.write_all(b"x").await.unwrap();
-        }
-        let count_writes = || order.lock().unwrap().len();
-        wait_until(|| count_writes() > 0).await;
-        feed.write_all(b"x").await.unwrap();
-        wait_until(|| count_writes() == CONNECTION_COUNT * STREAM_COUNT + 1).await;
+        let ((feed, _), others) = senders.split_first_mut().unwrap();
+        let count_standard_writes = |writes: &[Class]| {
+            let classes = writes.iter();
+            classes.filter(|class| **class == Class::Standard).count()
+        };
+        let write_feed = async {
+            while count_standard_writes(&order.lock().unwrap()) < WRITE_COUNT {
+                feed.write_all(b"x").await.unwrap();
+                tokio::time::sleep(Duration::from_millis(2)).await;
+            }
+        };
+        let write_burst = async {
+            for (send, _) in others {
+                send.write_all(b"x").await.unwrap();
+            }
+        };
+        tokio::join!(write_feed, write_burst);
         let order = order.lock().unwrap();
-        let position = order.iter().position(|class| *class == Class::Realtime);
+        let runs = order.split(|class| *class == Class::Realtime);
+        let longest_run = runs.map(count_standard_writes).max().unwrap();
         assert!(
-            position.unwrap() < order.len() * 3 / 4,
-            "position = {position:?}"
+            longest_run < WRITE_COUNT * 3 / 4,
+            "longest_run = {longest_run}"
         );
     });
 }
