@@ -44,7 +44,7 @@ A probe has about 25 frames, so one batch of datagrams caused 1,600 writes, duri
 | 30 vehicles, a worker with an eleventh of a core; one run each on a busy host | Feeds current, s | Status flows current, s |
 | --- | --- | --- |
 | The four changes above | 10 | 12 |
-| The writes go in slices of 64, with the feed queue read in between | 5, and 3.2 with 32 vehicles | Over 25 |
+| The writes go in slices of 64, with the feed queue read in between | 2.7, apart from later samples of up to 320 ms | Over 25 |
 | Their wait is reported as a queue, behind which a probe has 256 bytes of each stream. The two were not run separately | 1.5 | 5.4 |
 
 The general queue waits for the slices. Reading on would merge short writes, but a reset could then overtake bytes that were already acknowledged.
