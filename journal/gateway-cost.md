@@ -131,7 +131,7 @@ busy variant did not change; a feed whose samples are over 100 ms apart fails ov
 169 vehicles on two gateways of one worker, once on each of three 8-vCPU machines: release 0.2 took 1.65 to 1.80 cores and 281 to 302 MiB, and this build 0.95 to 1.10 cores and 188 to 199 MiB.
 With monitors and commands through a connector it took 1.02 to 1.04 cores and 202 to 209 MiB.
 
-The lab's library nodes carry feeds on [resumable streams](../docs/resumable-streams.md) with a standby connection, which release 0.2 did not have. They cost more:
+The lab's library nodes carry feeds on [resumable streams](../docs/architecture.md) with a standby connection, which release 0.2 did not have. They cost more:
 
 | Load | release 0.2 | Later |
 | --- | --- | --- |

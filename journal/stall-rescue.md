@@ -223,7 +223,7 @@ announcement has to arrive first. The wait for a probe and the link's round trip
 Blind copies thus cannot reach 1e-7. Only feedback can: the second round then has 8 flows instead of 75. The short path is the hard one,
 because its bound does not grow with the queue that the rescues themselves build.
 
-[The design](../docs/stall-probes.md) is one queue for each link with one budget, from which a rescue's length and repetition follow.
+[The design](../crates/trenza-proto/src/stall/design.md) is one queue for each link with one budget, from which a rescue's length and repetition follow.
 The corpus is the schedules that came near the bound, each with several seeds. It changed between the columns, as did path validation.
 
 | Design | Failed of 2,290 | Failed of about 1,340 |
