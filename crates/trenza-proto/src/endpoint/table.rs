@@ -190,6 +190,14 @@ impl ConnectionTable {
             presented.extend(identity.map(|identity| (identity, instance)));
         }
         if !is_new {
+            // A handshake that was unconfirmed when a later instance appeared has missed the check below.
+            let peer = context.links.peers.get(peer);
+            if context.side == Side::Client
+                && peer.is_some_and(|peer| peer.has_successor(instance))
+                && let Some(connection) = self.modify(handle)
+            {
+                connection.check_peer_alive(context);
+            }
             return;
         }
         for (_, member) in context.links.peers.get_members(peer) {

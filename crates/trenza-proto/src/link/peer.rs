@@ -114,6 +114,12 @@ impl Peer {
         self.instances.iter().any(|(known, _)| *known == instance)
     }
 
+    /// Whether another process was first named after `instance`.
+    pub(crate) fn has_successor(&self, instance: u64) -> bool {
+        let mut instances = self.list_instances().skip_while(|known| *known != instance);
+        instances.nth(1).is_some()
+    }
+
     pub(crate) fn remove_instance(&mut self, instance: u64) {
         self.instances.retain(|(known, count)| {
             *count -= u32::from(*known == instance);
