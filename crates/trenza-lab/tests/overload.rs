@@ -144,10 +144,14 @@ fn unreported_delay_multiplies_the_packet_rate_by_less_than_six() {
 #[test]
 #[should_panic(expected = "FAIL promise recovery_violation_count")]
 fn known_issue_no_flow_stalls_at_a_nat_reboot_on_nodes_that_feeds_keep_80_percent_busy() {
-    let mut scenario = load_sparse_fleet();
-    scenario.node_limit.as_mut().unwrap().packets_per_s = 1540;
-    let report = simulate_scenario(scenario);
-    assert!(report.is_success(), "{report}");
+    // Some seeds pass.
+    for seed_offset in 0..5 {
+        let mut scenario = load_sparse_fleet();
+        scenario.seed += seed_offset;
+        scenario.node_limit.as_mut().unwrap().packets_per_s = 1540;
+        let report = simulate_scenario(scenario);
+        assert!(report.is_success(), "seed_offset = {seed_offset}: {report}");
+    }
 }
 
 /// The feeds fit the nodes only without their copies. With those, there are about 1,800 stalls.
