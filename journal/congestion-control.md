@@ -10,7 +10,7 @@ milliseconds. CUBIC gets 7% of such a link, and fills a lossless one's 2 s queue
 - Most links are application-limited, and the scheduler still needs their capacity.
 
 Figures are medians of five seeds from `examples/compare_congestion.rs`, unless marked "full stack"
-(`trenza-lab run --simulate`). `j30` means 30 ms of jitter. The current tables are in `docs/congestion-control.md`.
+(`trenza-lab run --simulate`). `j30` means 30 ms of jitter. The current tables are in `results-of-earlier-releases.md`.
 
 Later decisions replace parts of this entry: see `crowded-cell.md` and `weak-link-control.md`.
 

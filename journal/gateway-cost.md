@@ -72,7 +72,7 @@ None was kept: 3 to 6% is not worth the age.
 ## The floor
 
 The `cost_floor` example makes only the system calls, the cipher's and the hash's, in a worker's rhythm. It gives 2.4 to 4.1 thousandths of a
-core for each vehicle, by machine ([the table](../docs/gateway-cost.md#the-floor)), so the goal of 5 leaves 0.9 to 2.6 for everything else. We had assumed
+core for each vehicle, by machine ([the table](results-of-earlier-releases.md#the-floor)), so the goal of 5 leaves 0.9 to 2.6 for everything else. We had assumed
 5 µs for a TCP write. It takes 12 to 16, and 19 to 29 on a socket that was last used 4 s ago. In the gateway's profile, 60% of a write is the
 service's receive path and its wake-up, which a service on another host would not cause.
 

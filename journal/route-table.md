@@ -11,7 +11,7 @@ In 880 directed runs with 1% loss, 742 passed the bound. A gateway that was star
 | --- | --- |
 | Each stream attaches to the standby when overdue, with a heartbeat of its own | 94 of 880 late. Its packets grow with the number of streams, in an overload too |
 | A probe pipe that the table owns, with session requests | Not built. Each probe needs a new QUIC stream at an older connector, and a distributed node has no session |
-| A shared table; the probe is one stream's request for a report (chosen) | No change on the wire or at the acceptor. `docs/resumable-streams.md` has its stalls |
+| A shared table; the probe is one stream's request for a report (chosen) | No change on the wire or at the acceptor. `results-of-earlier-releases.md` has its stalls |
 | End-to-end probes of idle routes in the agent | Not used. By arithmetic, three packets twice a second are 1.3 GB a month against a budget of 700 MB. The link's probe checks the first hop, and the gateway reports the second. The library's default is to probe |
 
 [One comparison](one-comparison.md) later replaced the hedger's own rule. Hedging stays for `realtime`. Only the acceptor can notice within 150 ms that a sparse downlink is late.
