@@ -6,6 +6,7 @@ mod false_marks;
 mod frozen_store;
 mod overlayfs;
 mod spool_disk;
+mod store_commands;
 
 use std::fs;
 use std::io::Write;

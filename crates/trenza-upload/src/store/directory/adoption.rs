@@ -1,7 +1,8 @@
 //! An operator's decision that a directory is the store.
 //!
 //! Invariant: the new ID has an epoch above every known one, and names each store that it replaces
-//! as an ancestor. Gateways therefore move to it by themselves, and never back.
+//! as an ancestor. Gateways therefore move to it by themselves, and never back. Every file
+//! in the directory is durable before that ID exists, because the operator then deletes the original.
 
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
@@ -9,7 +10,7 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, fchown, lchown};
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rustix::process::geteuid;
 
 use super::hidden_store::{lacks_marked_mount, mark_mount_point, retire_hidden_stores};
@@ -124,6 +125,8 @@ impl Adoption<'_> {
         store: StoreId,
     ) -> Result<StoreId> {
         let (path, canonical_path) = (normalize_path(self.path)?, fs_err::canonicalize(self.path)?);
+        (root.sync_tree())
+            .context("cannot sync its files, which may be damaged: copy them again")?;
         if record.path == path || !store.ancestors.is_empty() {
             mark_mount_point(&canonical_path, (record.path == path).then_some(record))?;
         }

@@ -3,6 +3,7 @@
 //! Invariant: after an adoption it is retired, or its mount point is marked. A gateway without state
 //! or peers would otherwise use it while the disk is absent.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
@@ -32,7 +33,7 @@ pub fn mark_mount_point(path: &Path, record: Option<&StoreRecord>) -> Result<()>
     if let Some(mount_point) = path.ancestors().find(|path| table.is_mounted(path))
         && let Some((parent, name)) = locate_parent_mark(mount_point)
         && open_without_submounts(parent).is_err()
-        && let Err(error) = setxattr(parent, name, b"1", XattrFlags::empty())
+        && let Err(error) = write_mark(parent, &name)
         && record.is_some_and(|record| record.is_on_file_system_of(parent))
         && record.is_some_and(|record| !record.is_on_file_system_of(path))
     {
@@ -67,9 +68,16 @@ pub fn retire_hidden_stores(path: &Path, store: &StoreId) -> io::Result<()> {
         let _ = retire_below(ancestor);
     }
     for (path, name) in list_unmounted_marks(path, &MountTable::read()?) {
-        let _ = removexattr(path, name);
+        if removexattr(path, name).is_ok() {
+            File::open(path)?.sync_all()?;
+        }
     }
     Ok(())
+}
+
+fn write_mark(path: &Path, name: &str) -> io::Result<()> {
+    setxattr(path, name, b"1", XattrFlags::empty())?;
+    File::open(path)?.sync_all()
 }
 
 /// A private bind mount without the mounts below it (open_tree(2)).

@@ -3,13 +3,15 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 
 use super::id_file::InodeId;
+use super::ignore_not_found;
 use crate::mount_table::STATX_MNT_ID_UNIQUE;
 
 #[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
@@ -92,6 +94,25 @@ impl RootDirectory {
         })
     }
 
+    /// Makes every file below this directory durable, whichever program has written it.
+    pub fn sync_tree(&self) -> io::Result<()> {
+        rustix::fs::syncfs(&self.file)?;
+        // The kernel passes fsync(2) to a FUSE server, but not syncfs(2).
+        if !is_on_fuse(&self.file)? {
+            return Ok(());
+        }
+        for entry in WalkDir::new(self.join("")) {
+            let entry = entry?;
+            if entry.file_type().is_file() || entry.file_type().is_dir() {
+                let mut options = File::options();
+                let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+                let file = options.read(true).custom_flags(flags).open(entry.path());
+                ignore_not_found(file)?.map_or(Ok(()), |file| file.sync_all())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Syncs the entries that lead to this directory within its file system, which its operator or a
     /// killed gateway may just have created.
     pub fn sync_ancestors(&self) -> io::Result<()> {
@@ -106,4 +127,8 @@ impl RootDirectory {
         }
         Ok(())
     }
+}
+
+pub fn is_on_fuse(file: &File) -> io::Result<bool> {
+    Ok(rustix::fs::fstatfs(file)?.f_type == libc::FUSE_SUPER_MAGIC)
 }
