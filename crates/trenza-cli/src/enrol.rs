@@ -79,7 +79,7 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
     for path in [&files.ca, &files.certificate, &files.private_key] {
         fs_err::create_dir_all(path.parent().unwrap_or(Path::new("")))?;
     }
-    let key = VehicleKey::load_or_create(&pending_path)?;
+    let key = VehicleKey::load_or_create(&pending_path, "")?;
     let enrol = async {
         let socket = TcpStream::connect(&trenza::resolve_host(&address).await?[..]).await?;
         socket.set_nodelay(true)?;

@@ -45,7 +45,7 @@ mod worker;
 pub use config::{ClientConfig, LinkConfig, LinkSource, ServerConfig};
 pub use credentials::{
     CLOSE_CODE_UNAUTHORIZED, CredentialFiles, CredentialSource, CredentialStatus, IdentityCheck,
-    create_verifier,
+    IdentityTrial, create_verifier,
 };
 pub use custom_link::CustomLink;
 pub use endpoint::Endpoint;

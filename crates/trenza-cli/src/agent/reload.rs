@@ -57,6 +57,7 @@ impl Agent {
         *self.config.lock().unwrap() = Arc::clone(&config);
         self.links.set_links(&config.links)?;
         self.dialers.set_links(&config);
+        self.renewer.set_links(&config);
         Ok(self.endpoint.set_gateways(&config.gateways)?)
     }
 }

@@ -10,21 +10,25 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::io::join;
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
-use trenza::{Connection, CredentialFiles, Credentials, Endpoint, PeerIdentity};
+use trenza::{Connection, Credentials, Endpoint, PeerIdentity};
 use trenza_pki::est::{Client, VehicleKey};
 use trenza_wire::backoff::Backoff;
 use trenza_wire::protocol::{Request, Stream};
 use trenza_wire::status::RenewalStatus;
 
+use super::lists::compute_digest;
 use super::relay::RENEWAL_TIMEOUT;
 use super::subscription::{Relays, follow_gateways, open_subscription};
 use crate::config::{AgentConfig, ClassName};
 
 /// Exists in the state directory from the first attempt of a renewal until its end.
 pub const PENDING_KEY_NAME: &str = "renewal.key";
+/// Begins that file's first line. The digest of the certificate that is renewed follows.
+const PENDING_KEY_HEADER: &str = "Renews: ";
 
 /// The wall clock is read this often, because a timer does not count the time of a suspension.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,10 +41,9 @@ const REPEAT_DELAY: Duration = Duration::from_hours(12);
 
 pub struct Renewer {
     endpoint: Endpoint,
-    files: CredentialFiles,
     state_directory: PathBuf,
     /// The most urgent class that a link carries. No data limit stops it.
-    class: ClassName,
+    class: watch::Sender<ClassName>,
     relays: Relays,
     status: Mutex<RenewalStatus>,
 }
@@ -48,24 +51,30 @@ pub struct Renewer {
 impl Renewer {
     /// Starts the renewals, and the subscriptions to revocation lists.
     pub fn spawn(endpoint: &Endpoint, config: &AgentConfig) -> Arc<Self> {
-        let class = ClassName::list_all()
-            .into_iter()
-            .find(|class| config.carries_class(*class));
         let renewer = Arc::new(Self {
             endpoint: endpoint.clone(),
-            files: config.tls.to_credential_files(),
             state_directory: config.state_directory.clone(),
-            class: class.unwrap_or(ClassName::Realtime),
+            class: watch::Sender::new(select_class(config)),
             relays: Relays::default(),
             status: Mutex::default(),
         });
         tokio::spawn(follow_gateways(
             endpoint.clone(),
-            renewer.class,
+            renewer.class.subscribe(),
             renewer.relays.clone(),
         ));
         tokio::spawn(Arc::clone(&renewer).run_renewal_loop());
         renewer
+    }
+
+    /// Follows the links of a reloaded configuration.
+    pub fn set_links(&self, config: &AgentConfig) {
+        let class = select_class(config);
+        (self.class).send_if_modified(|current| std::mem::replace(current, class) != class);
+    }
+
+    fn get_class(&self) -> ClassName {
+        *self.class.borrow()
     }
 
     pub fn get_status(&self) -> RenewalStatus {
@@ -100,11 +109,13 @@ impl Renewer {
         let mut credentials = self.endpoint.watch_credentials();
         let mut identity = self.get_identity();
         let mut due_time_s = compute_due_time_s(&identity);
+        self.remove_obsolete_key(&identity).await;
         loop {
             sleep(CHECK_INTERVAL).await;
             if credentials.borrow_and_update().certificates != identity.certificates {
                 identity = self.get_identity();
                 due_time_s = compute_due_time_s(&identity);
+                self.remove_obsolete_key(&identity).await;
             }
             let now = self.estimate_time();
             if now.as_secs() < due_time_s {
@@ -130,6 +141,7 @@ impl Renewer {
                     sleep(REPEAT_DELAY).await
                 }
                 Ok(()) => backoff.reset(),
+                Err(_) if self.get_identity() != identity => backoff.reset(),
                 Err(RenewalError::Connection(_)) if identity.not_after < now => {
                     sleep(LATE_RETRY_DELAY).await
                 }
@@ -142,6 +154,23 @@ impl Renewer {
                 Err(_) => backoff.sleep().await,
             }
         }
+    }
+
+    /// Removes the key of an unfinished renewal of another certificate than that of `identity`.
+    async fn remove_obsolete_key(&self, identity: &PeerIdentity) {
+        let (path, header) = (
+            self.state_directory.join(PENDING_KEY_NAME),
+            encode_key_header(identity),
+        );
+        let remove = run_blocking(move || {
+            let text = std::fs::read_to_string(&path)?;
+            if text.starts_with(PENDING_KEY_HEADER) && !text.starts_with(&header) {
+                std::fs::remove_file(path)?;
+            }
+            Ok(())
+        });
+        // Usually there is no file.
+        let _ = remove.await;
     }
 
     /// Attempts take turns among the gateways, since one may not reach the server.
@@ -162,7 +191,7 @@ impl Renewer {
         {
             return None;
         }
-        self.endpoint.connect(self.class.into()).await.ok()
+        self.endpoint.connect(self.get_class().into()).await.ok()
     }
 
     fn record_result(&self, error: Option<String>) {
@@ -180,20 +209,21 @@ impl Renewer {
     }
 
     async fn renew_certificate(
-        self: &Arc<Self>,
+        &self,
         connection: Connection,
         identity: &PeerIdentity,
     ) -> Result<(), RenewalError> {
         let path = self.state_directory.join(PENDING_KEY_NAME);
         let certificate = identity.certificates[0].clone();
+        let header = encode_key_header(identity);
         let key = run_blocking({
             let path = path.clone();
             move || {
                 // The process may have ended just before it removed the previous renewal's file.
-                if VehicleKey::load_or_create(&path)?.matches(&certificate) {
+                if VehicleKey::load_or_create(&path, &header)?.matches(&certificate) {
                     fs_err::remove_file(&path)?;
                 }
-                Ok(VehicleKey::load_or_create(&path)?)
+                Ok(VehicleKey::load_or_create(&path, &header)?)
             }
         });
         let key = key.await?;
@@ -212,10 +242,27 @@ impl Renewer {
             private_key: key.to_der(),
             ..self.get_credentials()
         };
-        self.set_trial_identity(Some(new.clone())).await?;
-        let result = self.confirm_and_save_identity(new).await;
-        self.set_trial_identity(None).await?;
-        Ok(result?)
+        let (endpoint, previous) = (self.endpoint.clone(), identity.clone());
+        let describe = || {
+            format!(
+                "cannot save the new certificate in {}",
+                self.state_directory.display()
+            )
+        };
+        let trial = run_blocking(move || Ok(endpoint.start_identity_trial(&previous, new)?));
+        let trial = trial.await.with_context(describe)?;
+        let confirmation = self.confirm_identity().await;
+        if confirmation.is_err() {
+            let _ = spawn_blocking(|| drop(trial)).await;
+            return Ok(confirmation?);
+        }
+        let save = run_blocking(move || {
+            trial.commit()?;
+            // The next renewal replaces a file that stays.
+            let _ = std::fs::remove_file(path);
+            Ok(())
+        });
+        Ok(save.await.with_context(describe)?)
     }
 
     async fn request_certificate(
@@ -228,10 +275,18 @@ impl Renewer {
             self.get_credentials(),
             self.endpoint.watch_verifier().borrow().clone(),
         );
+        if credentials.certificates != identity.certificates {
+            return Err(anyhow::anyhow!("the configured certificate has changed").into());
+        }
         let connect = async {
-            let mut stream =
-                Stream::open(&connection, &Request::Renewal { class: self.class }).await?;
-            stream.send.set_class(self.class.into());
+            let mut stream = Stream::open(
+                &connection,
+                &Request::Renewal {
+                    class: self.get_class(),
+                },
+            )
+            .await?;
+            stream.send.set_class(self.get_class().into());
             anyhow::Ok(
                 Client::connect(join(stream.receive, stream.send), &credentials, verifier).await?,
             )
@@ -247,12 +302,12 @@ impl Renewer {
         Ok(result.map_err(anyhow::Error::from)?)
     }
 
-    /// Saves `new`, which is on trial, once a gateway has accepted a handshake.
-    async fn confirm_and_save_identity(self: &Arc<Self>, new: Credentials) -> Result<()> {
+    /// Succeeds once a gateway has accepted a handshake with the certificate on trial.
+    async fn confirm_identity(&self) -> Result<()> {
         let confirm = async {
-            let connection = self.endpoint.connect(self.class.into()).await?;
+            let connection = self.endpoint.connect(self.get_class().into()).await?;
             // A server verifies the client's certificate before it acknowledges any stream's data.
-            let stream = open_subscription(&self.endpoint, &connection, self.class).await?;
+            let stream = open_subscription(&self.endpoint, &connection, self.get_class()).await?;
             match stream.send.acknowledged(stream.send.written_offset()).await {
                 Ok(()) | Err(trenza::WriteError::Stopped(_)) => anyhow::Ok(()),
                 Err(error) => Err(error.into()),
@@ -262,29 +317,7 @@ impl Renewer {
             .await
             .context("no answer")
             .flatten())
-        .context("no gateway has accepted the new certificate")?;
-        let renewer = Arc::clone(self);
-        run_blocking(move || {
-            let directory = &renewer.state_directory;
-            (renewer
-                .files
-                .save_renewed_identity(directory, &new.certificates, &new.private_key))
-            .with_context(|| {
-                format!("cannot save the new certificate in {}", directory.display())
-            })?;
-            // The next renewal replaces a file that stays, and the reloader reports unusable files itself.
-            let _ = (
-                std::fs::remove_file(directory.join(PENDING_KEY_NAME)),
-                renewer.endpoint.reload_credentials(),
-            );
-            Ok(())
-        })
-        .await
-    }
-
-    async fn set_trial_identity(&self, trial: Option<Credentials>) -> Result<()> {
-        let endpoint = self.endpoint.clone();
-        run_blocking(move || Ok(endpoint.set_trial_identity(trial)?)).await
+        .context("no gateway has accepted the new certificate")
     }
 }
 
@@ -300,6 +333,18 @@ async fn run_blocking<T: Send + 'static>(
     task: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     spawn_blocking(task).await?
+}
+
+fn encode_key_header(identity: &PeerIdentity) -> String {
+    format!(
+        "{PENDING_KEY_HEADER}{}\n",
+        compute_digest(&identity.certificates[0])
+    )
+}
+
+fn select_class(config: &AgentConfig) -> ClassName {
+    let mut classes = ClassName::list_all().into_iter();
+    (classes.find(|class| config.carries_class(*class))).unwrap_or(ClassName::Realtime)
 }
 
 /// The Unix time at two thirds of the validity.

@@ -24,14 +24,22 @@ const MAX_DIGEST_COUNT: usize = 64;
 /// The connections whose gateways have a certificate server.
 pub type Relays = watch::Sender<Vec<Connection>>;
 
-/// Runs for ever. `class` is the most urgent one that a link carries.
-pub async fn follow_gateways(endpoint: Endpoint, class: ClassName, relays: Relays) {
+/// Runs for ever. `classes` has the most urgent one that a link carries.
+pub async fn follow_gateways(
+    endpoint: Endpoint,
+    classes: watch::Receiver<ClassName>,
+    relays: Relays,
+) {
     let (inbox, start_delivery) = ListInbox::new();
     start_delivery(endpoint.clone());
     // A task that has ended stays while its connection does, so that a gateway without a server is asked once.
     let mut subscriptions = HashMap::<GatewayId, (u64, AbortOnDropHandle<()>)>::new();
     let mut previous_ids = HashSet::new();
+    let mut class = *classes.borrow();
     loop {
+        if std::mem::replace(&mut class, *classes.borrow()) != class {
+            subscriptions.clear();
+        }
         let mut connections = endpoint.connections();
         connections.retain(|connection| !connection.is_draining());
         let ids = HashSet::<u64>::from_iter(connections.iter().map(Connection::id));

@@ -1,9 +1,11 @@
 //! `trenza cert` and `trenza check`, and revocation and rotation on running processes.
 
+mod distribution;
 mod enrolment;
 mod files;
 mod formats;
 mod reload;
+mod renaming;
 mod renewal;
 mod revocation;
 mod roles;

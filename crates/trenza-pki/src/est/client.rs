@@ -63,15 +63,19 @@ pub struct VehicleKey(KeyPair);
 
 impl VehicleKey {
     /// The key at `path`, which is created durably if it is absent or damaged. A request whose answer is lost can
-    /// then be repeated with the same key.
-    pub fn load_or_create(path: &Path) -> Result<Self, Error> {
+    /// then be repeated with the same key. A new file begins with the explanatory text `header`.
+    pub fn load_or_create(path: &Path, header: &str) -> Result<Self, Error> {
         match fs_err::read(path).map(|text| KeyPair::from_pem(&String::from_utf8_lossy(&text))) {
             Ok(Ok(key)) => return Ok(Self(key)),
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
             _ => {}
         }
         let (key, mut change) = (Self::generate()?, Change::default());
-        change.stage_file(path.to_owned(), &key.to_pem(), PRIVATE_MODE)?;
+        change.stage_file(
+            path.to_owned(),
+            &(header.to_owned() + &key.to_pem()),
+            PRIVATE_MODE,
+        )?;
         change.commit().map(|()| key)
     }
 

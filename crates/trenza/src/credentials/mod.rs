@@ -1,6 +1,7 @@
 //! Where an endpoint's certificates and keys come from.
 
 mod clock;
+mod file_reader;
 mod key_log;
 mod monitor;
 mod pem;
@@ -24,6 +25,7 @@ use trenza_proto::tls::build_client_tls;
 
 use self::pem::read_sections;
 use self::received_lists::load_verified_bundle;
+use self::renewed_identity::RenewedIdentity;
 use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME};
 use self::saved_lists::SavedLists;
 use self::selection::{has_damaged_authority, has_valid_chain};
@@ -31,10 +33,12 @@ use crate::{Credentials, EndpointError};
 
 pub(crate) use monitor::CredentialMonitor;
 pub use monitor::{CredentialStatus, create_verifier, expires_soon};
-pub use reloader::CLOSE_CODE_UNAUTHORIZED;
 pub(crate) use reloader::CredentialReloader;
+pub use reloader::{CLOSE_CODE_UNAUTHORIZED, IdentityTrial};
 pub use selection::IdentityCheck;
 pub(crate) use settings::TlsSettings;
+
+type Chain = Vec<CertificateDer<'static>>;
 
 /// PEM files with an endpoint's credentials.
 #[derive(Clone, Debug)]
@@ -119,13 +123,16 @@ impl CredentialFiles {
             read_sections(&state_directory.join(AUTHORITIES_NAME), "CERTIFICATE")
                 .unwrap_or_default();
         let selected = self.select_renewed_identity(state_directory);
+        let stand_in = RenewedIdentity::load(self, state_directory)
+            .filter(|renewed| renewed.can_stand_in(self, state_directory))
+            .map(|_| self.build_renewed_files(state_directory));
         for ca in list_paths(&self.ca, AUTHORITIES_NAME) {
             let identities =
                 list_paths(&selected.certificate, CERTIFICATE_NAME).map(|certificate| Self {
                     certificate,
                     ..selected.clone()
                 });
-            let identities = identities.chain([self.build_renewed_files(state_directory)]);
+            let identities = identities.chain(stand_in.clone());
             let candidates = identities.flat_map(|files| {
                 Self {
                     ca: ca.clone(),
@@ -165,23 +172,10 @@ impl CredentialFiles {
         }
     }
 
-    fn read_identity(
-        &self,
-    ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), EndpointError> {
-        let mut chain: Vec<CertificateDer<'_>> = read_sections(&self.certificate, "CERTIFICATE")?;
-        let key: PrivateKeyDer<'_> =
-            read_sections(&self.private_key, pem::PRIVATE_KEY_LABEL)?.remove(0);
-        // TLS requires the owner's certificate first (RFC 8446 section 4.4.2), and some tools write it last.
-        let has_key = |certificate: &CertificateDer<'static>| {
-            let provider = rustls::crypto::aws_lc_rs::default_provider();
-            CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider).is_ok()
-        };
-        if chain.len() > 1
-            && let Some(index) = chain.iter().position(has_key)
-        {
-            chain[..=index].reverse();
-        }
-        Ok((chain, key))
+    fn read_identity(&self) -> Result<(Chain, PrivateKeyDer<'static>), EndpointError> {
+        let chain = read_sections(&self.certificate, "CERTIFICATE")?;
+        let key = read_sections(&self.private_key, pem::PRIVATE_KEY_LABEL)?.remove(0);
+        Ok((order_chain(chain, &key), key))
     }
 
     fn read_own_lists(&self) -> Result<Vec<CertificateRevocationListDer<'static>>, EndpointError> {
@@ -194,6 +188,21 @@ impl CredentialFiles {
     ) -> Result<Vec<CertificateRevocationListDer<'static>>, EndpointError> {
         read_sections(path, pem::REVOCATION_LIST_LABEL)
     }
+}
+
+/// TLS requires the owner's certificate first (RFC 8446 section 4.4.2), and some tools write it last.
+fn order_chain(mut chain: Chain, key: &PrivateKeyDer<'static>) -> Chain {
+    if chain.len() > 1
+        && let Some(index) = chain.iter().position(|each| has_key(each, key))
+    {
+        chain[..=index].reverse();
+    }
+    chain
+}
+
+fn has_key(certificate: &CertificateDer<'static>, key: &PrivateKeyDer<'static>) -> bool {
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &provider).is_ok()
 }
 
 /// Replaces the file `name` in `directory` atomically and durably.

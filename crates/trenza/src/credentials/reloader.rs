@@ -1,5 +1,7 @@
 //! Applies changed credentials to running workers, and disconnects peers that no longer qualify.
 
+mod trial;
+
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
@@ -12,9 +14,12 @@ use tokio::sync::{oneshot, watch};
 use trenza_proto::tls::{PeerRoles, PeerVerifier, RevocationBundle, build_client_tls};
 use trenza_proto::{Endpoint, Instant, Side};
 
+pub use self::trial::IdentityTrial;
+use super::file_reader::{FileContents, FileReader};
 use super::predecessors::Predecessors;
 use super::received_lists::{ReceivedLists, load_verified_bundle};
 use super::renewals::Renewals;
+use super::renewed_identity::RenewedIdentity;
 use super::saved_certificates::SavedCertificates;
 use super::saved_lists::SavedLists;
 use super::selection::{FileSelector, are_equal};
@@ -35,7 +40,10 @@ pub(crate) struct CredentialReloader {
     /// Those in use, which need not come from the source.
     credentials: watch::Sender<Credentials>,
     /// Held during a whole reload, so that an older read cannot overwrite a newer one.
+    reader: Mutex<Option<FileReader>>,
+    /// Never held while a disk is used.
     state: Mutex<GuardState>,
+    state_directory: Option<PathBuf>,
     /// Held while the state directory is written.
     saved_lists: Mutex<Option<SavedLists>>,
     saved_certificates: Mutex<Option<SavedCertificates>>,
@@ -63,7 +71,7 @@ struct GuardState {
     source: Source,
     /// What was last applied of `source`.
     loaded: Credentials,
-    /// Its certificates and key take the place of those of `loaded`, whatever else changes.
+    /// Its certificates and key take the place of those of `loaded`, until those change.
     trial: Option<Credentials>,
     identity_check: IdentityCheck,
     /// The chains of current peers that the current verifier has accepted.
@@ -92,9 +100,17 @@ impl CredentialReloader {
         for worker in workers {
             worker.lock().0.endpoint.take_presented_identities();
         }
+        let mut reader = None;
         let source = match source {
             CredentialSource::Files(files) => {
-                Source::Files(Box::new(FileSelector::new(files, state_directory)))
+                let renewed = state_directory.and_then(|path| RenewedIdentity::load(&files, path));
+                let is_vehicle =
+                    settings.server_name.is_some() && settings.roles == PeerRoles::VehicleToGateway;
+                reader = Some(FileReader {
+                    files: files.clone(),
+                    expected_revocation_list: None,
+                });
+                Source::Files(Box::new(FileSelector::new(files, is_vehicle, renewed)))
             }
             CredentialSource::Memory(_) => Source::Memory,
             CredentialSource::Channel(receiver) => Source::Channel(receiver),
@@ -121,7 +137,9 @@ impl CredentialReloader {
             credentials: watch::Sender::new(credentials),
             settings,
             workers: workers.iter().map(Arc::downgrade).collect(),
+            reader: Mutex::new(reader),
             state,
+            state_directory: state_directory.map(Path::to_owned),
             saved_lists: Mutex::new(state_directory.map(SavedLists::load)),
             saved_certificates: Mutex::new(state_directory.map(SavedCertificates::load)),
             run_lock: Default::default(),
@@ -137,12 +155,19 @@ impl CredentialReloader {
         let mut last_errors = Vec::new();
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
-            let (reloader, (sender, receiver)) = (self.clone(), oneshot::channel());
+            let (reloader, (sender, mut receiver)) = (self.clone(), oneshot::channel());
             tokio::task::spawn_blocking(move || {
                 let _ = sender.send(reloader.reload_source());
                 reloader.save_state();
             });
-            let errors = receiver.await.unwrap_or_default();
+            let errors = loop {
+                if let Ok(result) = tokio::time::timeout(CHECK_INTERVAL, &mut receiver).await {
+                    break result.unwrap_or_default();
+                }
+                // The files' disk may block. Received lists and expiries apply meanwhile.
+                let reloader = self.clone();
+                let _ = tokio::task::spawn_blocking(move || reloader.check_peers()).await;
+            };
             let errors = Vec::from_iter(errors.iter().map(ToString::to_string));
             for error in errors.iter().filter(|error| !last_errors.contains(*error)) {
                 tracing::warn!(
@@ -162,8 +187,18 @@ impl CredentialReloader {
     }
 
     fn reload_source(&self) -> Vec<EndpointError> {
+        let mut reader = self.reader.lock();
+        self.apply_source(reader.as_mut().map(FileReader::read_files))
+    }
+
+    /// Applies the received revocation lists and checks the peers, without using any disk.
+    pub fn check_peers(&self) {
+        self.apply_source(None);
+    }
+
+    fn apply_source(&self, contents: Option<FileContents>) -> Vec<EndpointError> {
         let mut state = self.state.lock();
-        let errors = self.apply_changed_source(&mut state);
+        let errors = self.apply_changed_source(&mut state, contents);
         self.close_unauthorized_peers(&mut state);
         errors
     }
@@ -229,16 +264,6 @@ impl CredentialReloader {
         Ok(())
     }
 
-    pub fn set_trial_identity(&self, trial: Option<Credentials>) -> Result<(), EndpointError> {
-        let mut state = self.state.lock();
-        let credentials = replace_identity(&state.loaded, trial.as_ref());
-        if !are_equal(&credentials, &self.credentials.borrow()) {
-            self.apply_credentials(&mut state, &credentials)?;
-        }
-        state.trial = trial;
-        Ok(())
-    }
-
     pub fn watch_verifier(&self) -> watch::Receiver<PeerVerifier> {
         self.verifier.subscribe()
     }
@@ -248,8 +273,8 @@ impl CredentialReloader {
     }
 
     pub fn expect_revocation_list(&self, path: PathBuf) {
-        if let Source::Files(selector) = &mut self.state.lock().source {
-            selector.expected_revocation_list = Some(path);
+        if let Some(reader) = &mut *self.reader.lock() {
+            reader.expected_revocation_list = Some(path);
         }
     }
 
@@ -263,7 +288,11 @@ impl CredentialReloader {
         }
     }
 
-    fn apply_changed_source(&self, state: &mut GuardState) -> Vec<EndpointError> {
+    fn apply_changed_source(
+        &self,
+        state: &mut GuardState,
+        contents: Option<FileContents>,
+    ) -> Vec<EndpointError> {
         let mut errors = Vec::new();
         let (check, has_vehicles) = (state.identity_check, state.has_vehicles);
         let is_locked_out = state.is_locked_out;
@@ -273,12 +302,15 @@ impl CredentialReloader {
         let loaded = match &mut state.source {
             Source::Files(selector) => {
                 let received = self.get_received_revocations();
-                selector.select_credentials(&state.loaded, &received, verify, &mut errors)
+                selector.select_credentials(&state.loaded, contents, &received, verify, &mut errors)
             }
             Source::Memory => return errors,
             Source::Channel(receiver) => receiver.borrow().clone(),
         };
         if !are_equal(&loaded, &state.loaded) {
+            state
+                .trial
+                .take_if(|_| loaded.certificates != state.loaded.certificates);
             match self.apply_credentials(state, &replace_identity(&loaded, state.trial.as_ref())) {
                 Ok(()) => {
                     state.loaded = loaded;
@@ -475,9 +507,11 @@ impl CredentialReloader {
         // A gateway's own endpoint already reports the certificate that it shows as a client.
         if self.settings.server_name.is_none() || self.settings.roles == PeerRoles::VehicleToGateway
         {
-            self.settings
-                .monitor
-                .update_status(&state.identity, expiring);
+            // A certificate on trial is not saved, and so postpones no expiry.
+            let saved = (state.trial.as_ref())
+                .map(|_| PeerIdentity::new(state.loaded.certificates.clone()));
+            (self.settings.monitor)
+                .update_status(saved.as_ref().unwrap_or(&state.identity), expiring);
         }
     }
 

@@ -2,14 +2,15 @@
 //! its key, and the revocation lists are chosen separately, so that one bad file postpones no other.
 
 use std::io;
-use std::path::{Path, PathBuf};
 
 use rustls::CertificateError;
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use trenza_proto::Side;
 use trenza_proto::tls::{PeerRoles, PeerVerifier, RevocationBundle, is_self_signed};
 
-use super::pem::read_sections;
+use super::file_reader::FileContents;
+use super::order_chain;
+use super::renewed_identity::RenewedIdentity;
 use crate::{CredentialFiles, Credentials, EndpointError, PeerIdentity};
 
 /// Says why the application's peers would refuse the owner of a valid certificate.
@@ -48,33 +49,42 @@ impl Grade {
 
 pub(super) struct FileSelector {
     files: CredentialFiles,
-    state_directory: Option<PathBuf>,
-    /// Becomes the revocation list of `files` once it exists.
-    pub expected_revocation_list: Option<PathBuf>,
+    /// Whether the owner's name is its identity at its peers.
+    is_vehicle: bool,
+    /// What the state directory holds. It is read only at the start, because that disk may block.
+    pub renewed: Option<RenewedIdentity>,
+    /// The lists of the latest read.
+    own_lists: Vec<CertificateRevocationListDer<'static>>,
     /// The last contents of which nothing was refused. A refusal is reconsidered, since time changes grades.
     accepted: Option<Credentials>,
 }
 
 impl FileSelector {
-    pub fn new(files: CredentialFiles, state_directory: Option<&Path>) -> Self {
+    pub fn new(files: CredentialFiles, is_vehicle: bool, renewed: Option<RenewedIdentity>) -> Self {
         Self {
             files,
-            state_directory: state_directory.map(Path::to_owned),
-            expected_revocation_list: None,
+            is_vehicle,
+            renewed,
+            own_lists: Vec::new(),
             accepted: None,
         }
     }
 
     /// The credentials that should replace `current`, and in `errors` the reason for each file that is left out.
-    /// `verify` checks a candidate's own certificate and key.
+    /// `contents` is `None` while the files' disk blocks. `verify` checks a candidate's own certificate and key.
     pub fn select_credentials(
         &mut self,
         current: &Credentials,
+        contents: Option<FileContents>,
         received: &RevocationBundle,
         verify: impl Fn(&Credentials) -> Result<(), rustls::Error>,
         errors: &mut Vec<EndpointError>,
     ) -> Credentials {
-        let mut read = self.read_files(current, errors);
+        let mut read = current.clone();
+        if let Some(contents) = contents {
+            self.apply_contents(&mut read, contents, errors);
+        }
+        read.revocation_lists.clone_from(&self.own_lists);
         received.extend_lists(&mut read.revocation_lists);
         if (self.accepted.as_ref()).is_some_and(|accepted| are_equal(accepted, &read)) {
             return current.clone();
@@ -105,7 +115,16 @@ impl FileSelector {
         for (trust, identity) in [(&read, &read), (current, &read), (&read, current)] {
             let candidate = combine_files(trust, identity);
             let result = verify(&candidate.0);
-            if Grade::from_result(&result) >= min_grade.max(Grade::WrongRoleOrName) {
+            let grade = Grade::from_result(&result);
+            // A vehicle is better refused than served under its former name.
+            let is_renamed = self.is_vehicle
+                && grade == Grade::NotCurrent
+                && find_name(identity) != find_name(current)
+                && trust
+                    .authorities
+                    .iter()
+                    .any(|each| current.authorities.contains(each));
+            if is_renamed || grade >= min_grade.max(Grade::WrongRoleOrName) {
                 selected = candidate;
                 break;
             }
@@ -128,38 +147,42 @@ impl FileSelector {
         selected
     }
 
-    /// The files' contents. An unreadable file gives its part of `current`, or no revocation list.
-    fn read_files(
+    /// Replaces the parts of `read` whose files are readable. An unreadable file gives no revocation list.
+    fn apply_contents(
         &mut self,
-        current: &Credentials,
+        read: &mut Credentials,
+        contents: FileContents,
         errors: &mut Vec<EndpointError>,
-    ) -> Credentials {
-        let appeared = self.expected_revocation_list.take_if(|path| path.exists());
-        self.files.revocation_list = self.files.revocation_list.take().or(appeared);
-        let mut read = current.clone();
-        match read_sections(&self.files.ca, "CERTIFICATE") {
+    ) {
+        let previous_authorities = read.authorities.clone();
+        self.files = contents.files;
+        match contents.authorities {
             Ok(authorities) => read.authorities = authorities,
             Err(error) => errors.push(error),
         }
-        let files = match &self.state_directory {
-            Some(directory) => self.files.select_renewed_identity(directory),
-            None => self.files.clone(),
-        };
-        match files.read_identity() {
+        let identity = contents.certificates.and_then(|chain| {
+            match self.renewed.as_ref().filter(|each| each.replaces(&chain)) {
+                Some(renewed) => Ok((
+                    renewed.certificates.clone(),
+                    renewed.private_key.clone_key(),
+                )),
+                None => {
+                    let key = contents.private_keys?.remove(0);
+                    Ok((order_chain(chain, &key), key))
+                }
+            }
+        });
+        match identity {
             Ok(identity) => (read.certificates, read.private_key) = identity,
             Err(error) => errors.push(error),
         }
-        if has_damaged_authority(&read, &current.authorities) {
-            read.authorities.clone_from(&current.authorities);
+        if has_damaged_authority(read, &previous_authorities) {
+            read.authorities = previous_authorities;
             let error = io::Error::other("it holds a damaged copy of an authority that is in use");
             errors.push(EndpointError::from_file(&self.files.ca, error));
         }
-        let lists = self
-            .files
-            .read_own_lists()
-            .map_err(|error| errors.push(error));
-        read.revocation_lists = lists.unwrap_or_default();
-        read
+        let lists = (contents.revocation_lists).map_err(|error| errors.push(error));
+        self.own_lists = lists.unwrap_or_default();
     }
 
     fn describe_refusal(
@@ -181,8 +204,17 @@ impl FileSelector {
     }
 }
 
-/// Whether the own certificate was valid for some role when it was issued. A start cannot rely on the clock.
+fn find_name(credentials: &Credentials) -> String {
+    (PeerIdentity::new(credentials.certificates.clone()).name()).to_owned()
+}
+
+/// Whether the own certificate was valid for some role when it was issued. A start cannot rely on the clock,
+/// and a revoked certificate is no damaged file for which an earlier one may stand in.
 pub(super) fn has_valid_chain(credentials: &Credentials) -> bool {
+    let credentials = &Credentials {
+        revocation_lists: Vec::new(),
+        ..credentials.clone()
+    };
     let chain = &credentials.certificates;
     let time = PeerIdentity::new(chain.clone()).find_not_before();
     let verify_role = |(roles, side)| {

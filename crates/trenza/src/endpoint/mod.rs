@@ -209,10 +209,21 @@ impl Endpoint {
         self.0.reloader.set_credentials(&credentials)
     }
 
-    /// Presents the certificates and the key of `trial` instead of the source's, until a call with `None`. The
-    /// source's authorities and revocation lists still apply, and nothing of `trial` is saved. It blocks.
-    pub fn set_trial_identity(&self, trial: Option<Credentials>) -> Result<(), EndpointError> {
-        self.0.reloader.set_trial_identity(trial)
+    /// Presents the certificates and the PKCS #8 key of `new` instead of the chain `previous`, until the trial
+    /// ends. It fails unless the [credential files](crate::CredentialSource::Files) still have that chain, and
+    /// the state directory can hold `new`. It blocks.
+    pub fn start_identity_trial(
+        &self,
+        previous: &crate::PeerIdentity,
+        new: Credentials,
+    ) -> std::io::Result<crate::IdentityTrial> {
+        self.0.reloader.start_trial(previous, new)
+    }
+
+    /// Applies the [received](Self::add_revocations) lists now, and closes the connections of the peers that
+    /// they revoke. It uses no disk, and blocks for about 0.1 ms for each peer.
+    pub fn apply_revocations(&self) {
+        self.0.reloader.check_peers();
     }
 
     /// Takes the lists of `bundle` that a trusted authority has signed. Within a second they apply beside the

@@ -11,9 +11,9 @@ use super::enrolment::{
 };
 use crate::operations::*;
 
-const DAY: Duration = Duration::from_hours(24);
+pub const DAY: Duration = Duration::from_hours(24);
 
-fn create_fleet(gateway_count: u8, vehicle_count: u8) -> Testbed {
+pub fn create_fleet(gateway_count: u8, vehicle_count: u8) -> Testbed {
     let mut testbed = create_clean_testbed(gateway_count, vehicle_count, 200);
     testbed.add_connectors(1).unwrap();
     let address = get_server_address(&testbed).to_string();
@@ -26,7 +26,7 @@ fn create_fleet(gateway_count: u8, vehicle_count: u8) -> Testbed {
 }
 
 /// Gives the first vehicle a certificate of 30 days that has no record, as another tool's would.
-fn replace_certificate(testbed: &Testbed, not_after: SystemTime) {
+pub fn replace_certificate(testbed: &Testbed, not_after: SystemTime) {
     let path = |name| testbed.directory().join("pki").join(name);
     let [certificate, key] =
         ["ca.pem", "ca.key"].map(|name| std::fs::read_to_string(path(name)).unwrap());
@@ -44,7 +44,7 @@ fn replace_certificate(testbed: &Testbed, not_after: SystemTime) {
 }
 
 /// Makes every process read a copy of the present list, so that only the server can tell it of a later one.
-fn freeze_list_files(testbed: &mut Testbed) {
+pub fn freeze_list_files(testbed: &mut Testbed) {
     std::fs::copy(
         testbed.directory().join("pki/ca.crl"),
         testbed.directory().join("old.crl"),
@@ -59,7 +59,7 @@ fn freeze_list_files(testbed: &mut Testbed) {
 }
 
 #[track_caller]
-fn exchange_bytes(connection: &Connection) {
+pub fn exchange_bytes(connection: &Connection) {
     let (client, server) = (&connection.client, &connection.server);
     for (mut sender, mut receiver) in [(client, server), (server, client)] {
         sender.write_all(b"x").unwrap();
@@ -67,7 +67,7 @@ fn exchange_bytes(connection: &Connection) {
     }
 }
 
-fn get_remaining_days(node: &Node) -> f64 {
+pub fn get_remaining_days(node: &Node) -> f64 {
     (get_status(node)["credentials"]["expires_in_s"]
         .as_f64()
         .unwrap()
@@ -373,4 +373,50 @@ fn a_revoked_gateway_and_a_revoked_connector_carry_no_feed() {
     let timeout = Some(Duration::from_secs(3));
     connection.server.set_read_timeout(timeout).unwrap();
     assert!(!matches!((&connection.server).read(&mut [0]), Ok(1)));
+}
+
+#[test]
+fn a_renewal_follows_a_reload_of_the_links_classes() {
+    let mut testbed = create_fleet(1, 1);
+    replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+    let gateway = testbed.get_gateway_address(0).to_string();
+    let set_classes = |agent: &mut Node, classes: Vec<&str>| {
+        agent.remove_config_key("links").unwrap();
+        let config = toml::toml! {
+            links = [{ name = "modem", address = "127.0.0.1", classes = classes }]
+        };
+        agent.merge_config(config).unwrap();
+    };
+    let agent = &mut testbed.agents[0];
+    for key in ["gateways", "forwards"] {
+        agent.remove_config_key(key).unwrap();
+    }
+    (agent.merge_config(toml::toml! { gateways = [gateway] })).unwrap();
+    set_classes(agent, vec!["realtime", "standard", "bulk"]);
+    testbed.start().unwrap();
+    let agent = &mut testbed.agents[0];
+    wait_for_status(agent, "/credentials/renewal/is_available", true);
+    set_classes(agent, vec!["standard", "bulk"]);
+    agent.send_signal(rustix::process::Signal::HUP).unwrap();
+    wait_for_status(agent, "/reload/count", 1);
+    let _server = start_server(&testbed);
+    wait_for_status(&testbed.agents[0], "/credentials/renewal/renewal_count", 1);
+}
+
+#[test]
+fn a_renewal_that_is_not_saved_hides_no_expiry() {
+    // A directory in the file's place fails the write before the trial, or the rename after it.
+    for name in ["renewed-identity.trial", "renewed-identity.pem"] {
+        let mut testbed = create_fleet(1, 1);
+        replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+        std::fs::create_dir_all(testbed.agents[0].state_directory().join(name)).unwrap();
+        testbed.start().unwrap();
+        let _connection = testbed.connect(0, Service::Monitor).unwrap();
+        let _server = start_server(&testbed);
+        wait_until("a failed renewal", || {
+            testbed.agents[0].read_log().contains("cannot save")
+        });
+        wait_for_status(&testbed.gateways[0], "/credentials/expiring_peer_count", 1);
+        assert_eq!(get_remaining_days(&testbed.agents[0]), 9.0);
+    }
 }
