@@ -32,8 +32,8 @@ pub struct DaemonArguments {
     pub key_log: bool,
 }
 
-/// Covers an outage of 5 minutes, the silence before it, and the time to notice a link's return.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(360);
+/// Covers an outage of 5 minutes, the 120 s of silence before a keep-alive, and the time to notice a link's return.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(450);
 /// Holds two attachments of each of a vehicle's connections and flows, and those that are closing.
 pub const MAX_STREAM_COUNT: u64 = 32_768;
 /// 16 KiB for each of a forward's 8,192 connections, and the 24 MiB by which their windows grow.

@@ -10,6 +10,8 @@ const RESTART_TIMEOUT: Duration = Duration::from_secs(2);
 const ABANDONMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A client's instance grows by 2 with each abandonment, and that of another process is random.
 const MAX_ABANDONMENT_DISTANCE: u64 = 1 << 16;
+/// The most that a client's silence takes from the idle timeout.
+const MAX_KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(120);
 
 pub(crate) struct Liveness {
     last_received: Instant,
@@ -49,11 +51,11 @@ impl Liveness {
         }
     }
 
-    /// Client: a third of `idle_timeout` leaves the other two for a loss of coverage.
+    /// Client: at most a third of `idle_timeout` leaves the rest for a loss of coverage.
     pub(crate) fn get_keep_alive_time(&self, idle_timeout: Duration) -> Instant {
         match self.is_keep_alive_queued {
             true => Instant::NEVER,
-            false => self.last_received + idle_timeout / 3,
+            false => self.last_received + (idle_timeout / 3).min(MAX_KEEP_ALIVE_INTERVAL),
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 use trenza_emulator::Direction;
-use trenza_testbed::Service;
+use trenza_testbed::{Feed, FeedRate, Service};
 
 use super::start_connector_testbed;
 use crate::operations::{assert_delivery, assert_read_reset, start_clean_testbed, wait_for_status};
@@ -56,8 +56,30 @@ fn idle_connections_survive_an_outage_of_five_minutes() {
     }
 }
 
+/// A busy link needs no probes, so an idle connection is silent until its keep-alive.
 #[test]
-#[ignore = "takes 360 s"]
+#[ignore = "takes 420 s"]
+fn connections_that_were_idle_beside_a_feed_survive_an_outage_of_five_minutes() {
+    let mut testbeds = [start_clean_testbed(1, 1), start_connector_testbed(1, 1)];
+    let connections = (testbeds.each_ref()).map(|each| each.connect(0, Service::Records).unwrap());
+    let monitors = (testbeds.each_ref()).map(|each| each.connect(0, Service::Monitor).unwrap());
+    let feeds = (monitors.each_ref())
+        .map(|each| Feed::start(&each.client, &each.server, FeedRate::MONITOR).unwrap());
+    for (duration_s, directions) in [(112, &Direction::BOTH[..]), (298, &[])] {
+        sleep(Duration::from_secs(duration_s));
+        for testbed in &mut testbeds {
+            set_outages(testbed, &[0], directions);
+        }
+        feeds.iter().for_each(Feed::stop);
+    }
+    for connection in &connections {
+        assert_delivery(&connection.client, &connection.server);
+        assert_delivery(&connection.server, &connection.client);
+    }
+}
+
+#[test]
+#[ignore = "takes 450 s"]
 fn the_service_of_a_vehicle_that_stays_off_gets_a_reset_within_ten_minutes() {
     let mut testbed = start_connector_testbed(2, 1);
     let open = [Service::Monitor, Service::Records].map(|each| testbed.connect(0, each).unwrap());
