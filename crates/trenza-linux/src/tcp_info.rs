@@ -2,7 +2,10 @@
 
 use std::io;
 use std::mem::MaybeUninit;
+use std::net::SocketAddr;
 use std::os::fd::RawFd;
+
+use socket2::SockAddr;
 
 pub fn read_tcp_info(descriptor: RawFd) -> io::Result<libc::tcp_info> {
     let mut info = MaybeUninit::<libc::tcp_info>::zeroed();
@@ -21,6 +24,23 @@ pub fn read_tcp_info(descriptor: RawFd) -> io::Result<libc::tcp_info> {
             _ => Err(io::Error::last_os_error()),
         }
     }
+}
+
+/// Unlike getpeername(2), this also answers after a reset (`inet_getname`). `local` is the socket's own address.
+pub fn read_peer_address(descriptor: RawFd, local: SocketAddr) -> io::Result<SocketAddr> {
+    // SAFETY: the kernel writes an address of `length` bytes, which its storage can hold.
+    let ((), address) = unsafe {
+        SockAddr::try_init(|storage, length| {
+            // The kernel refuses a length above that of the address.
+            *length = SockAddr::from(local).len();
+            let (level, name) = (libc::SOL_SOCKET, libc::SO_PEERNAME);
+            match libc::getsockopt(descriptor, level, name, storage.cast(), length) {
+                0 => Ok(()),
+                _ => Err(io::Error::last_os_error()),
+            }
+        })
+    }?;
+    address.as_socket().ok_or(io::ErrorKind::InvalidData.into())
 }
 
 pub fn count_unread_bytes(descriptor: RawFd) -> io::Result<u64> {

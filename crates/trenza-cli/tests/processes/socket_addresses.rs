@@ -2,6 +2,7 @@
 
 mod absent_peers;
 mod host_outages;
+mod local_services;
 mod port_reuse;
 mod rejected_connector;
 mod silent_connector;

@@ -4,17 +4,32 @@
 //! on this host and before its close. Invariant: a service that was seen without unread bytes, and has
 //! been sent none since, has aborted. So has one on another host, for all that the relay can know.
 
-use std::net::SocketAddr;
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
-use trenza_linux::peer_socket::count_peer_unread_bytes;
-use trenza_linux::tcp_info::{count_unacknowledged_bytes, read_tcp_info};
+use trenza_linux::peer_socket::{count_peer_unread_bytes, find_local_interface};
+use trenza_linux::tcp_info::{count_unacknowledged_bytes, read_peer_address, read_tcp_info};
 
 /// A check takes four system calls, so a connection gets one in this time, after a burst of four.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CREDIT: Duration = Duration::from_secs(3);
+/// Listing the host's addresses costs more than a connection, so a result is kept for this time.
+const LOCALITY_CACHE_DURATION: Duration = Duration::from_secs(1);
+
+fn is_local_address(ip: IpAddr) -> bool {
+    thread_local! {
+        static RESULTS: RefCell<HashMap<IpAddr, (bool, Instant)>> = RefCell::default();
+    }
+    RESULTS.with_borrow_mut(|results| {
+        results.retain(|_, (_, time)| time.elapsed() < LOCALITY_CACHE_DURATION);
+        let look_up = || (find_local_interface(ip).is_some(), Instant::now());
+        results.entry(ip).or_insert_with(look_up).0
+    })
+}
 
 /// Exists for a service on this host.
 pub struct InputCheck {
@@ -28,10 +43,12 @@ pub struct InputCheck {
 
 impl InputCheck {
     pub fn for_service(stream: &TcpStream) -> Option<Box<Self>> {
-        let addresses @ [local, peer] = [stream.local_addr().ok()?, stream.peer_addr().ok()?];
-        (peer.ip().to_canonical().is_loopback() || peer.ip() == local.ip()).then(|| {
+        let local = stream.local_addr().ok()?;
+        // The service may have closed already, as during an upgrade.
+        let peer = read_peer_address(stream.as_raw_fd(), local).ok()?;
+        (peer.ip() == local.ip() || is_local_address(peer.ip())).then(|| {
             Box::new(Self {
-                addresses,
+                addresses: [local, peer],
                 paid_time: Instant::now(),
                 read_segment_count: None,
             })
@@ -59,5 +76,31 @@ impl InputCheck {
             && count_unacknowledged_bytes(descriptor).ok()? == 0
             && count_peer_unread_bytes(local, peer, 0).ok()? == 0)
             .then_some(segment_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use socket2::SockRef;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_service_is_local_after_its_reset() {
+        for address in ["127.0.0.1:0", "[::1]:0"] {
+            let listener = TcpListener::bind(address).await.unwrap();
+            let peer = listener.local_addr().unwrap();
+            let stream = TcpStream::connect(peer).await.unwrap();
+            let (service, local) = listener.accept().await.unwrap();
+            (SockRef::from(&service).set_linger(Some(Duration::ZERO))).unwrap();
+            drop(service);
+            stream.readable().await.unwrap();
+            assert!(stream.peer_addr().is_err());
+            assert_eq!(
+                InputCheck::for_service(&stream).unwrap().addresses,
+                [local, peer]
+            );
+        }
     }
 }
