@@ -15,6 +15,7 @@ ENTRIES = [
     create_regression("udp.check_udp_burst_after_thousands_of_flows"),
     create_regression("udp.check_udp_port_reuse_after_silence"),
     create_regression("udp.check_udp_ports_after_crash_and_reboot"),
+    create_regression("udp.check_udp_ports_between_users"),
     create_regression("udp.check_udp_ports_after_lost_records"),
     create_regression("udp.check_udp_ports_without_writable_storage"),
     create_regression("udp.check_udp_share_of_busy_vehicle"),

@@ -167,6 +167,29 @@ def check_udp_ports_after_crash_and_reboot(has_trigger: bool) -> None:
     assert pool.open_flows(0, 1, 4) == addresses, "the first vehicle has lost its ports"
 
 
+def check_udp_ports_between_users(has_trigger: bool) -> None:
+    """Ports stay their vehicle's at another user's gateway, also if only that one runs after a reboot."""
+    pool = SmallPool(4)
+    if has_trigger:
+        capabilities = ["--inh-caps=+dac_override", "--ambient-caps=+dac_override"]
+        pool.gateways[1].prefix = ["setpriv", "--reuid=12345", *capabilities]
+    for gateway in pool.gateways:
+        gateway.start_process()
+    addresses = pool.open_flows(0, 0, 4)
+    assert len(addresses) == 4, addresses
+    pool.stop_vehicle(0)
+    pool.gateways[0].stop_process()
+    assert not pool.open_flows(1, 1, 4), "another vehicle got a port"
+    pool.stop_vehicle(1)
+    pool.wait_for_records(1, addresses)
+    modes = {path.stat().st_mode & 0o777 for path in Path("/dev/shm").glob("trenza-*")}
+    assert modes == {0o644}, modes
+    pool.gateways[1].stop_process()
+    simulate_reboot()
+    pool.gateways[1].start_process()
+    assert not pool.open_flows(1, 1, 4), "another vehicle got a port after the reboot"
+
+
 def check_udp_ports_after_lost_records(has_trigger: bool) -> None:
     """A power loss that destroys the latest records gives those ports to no other vehicle."""
     pool = SmallPool(1024)

@@ -11,6 +11,7 @@
 //! A service on IPv4 loopback without `source_addresses` instead gets a random source address of 127.128.0.0/9 for
 //! the life of the process, so its replies still arrive.
 
+mod other_users;
 mod ownership;
 mod pool;
 mod recorder;
@@ -41,7 +42,7 @@ use self::table::{Table, build_name_prefix, list_shared_pools};
 use crate::relay::dialer::{list_ephemeral_ports, list_spare_ports};
 use crate::relay::read_boot_time;
 
-const UNSHARED_WARNING: &str = "the owners of UDP source ports are not in /dev/shm, so each other \
+const UNSHARED_WARNING: &str = "the owners of UDP source ports are not shared in /dev/shm, so each other \
     gateway or connector of this host needs its own source_addresses";
 /// A save that takes longer has failed.
 const SAVE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -371,14 +372,7 @@ impl UdpSources {
         }
         let table = match Table::open_shared(&self.table_name_prefix, key) {
             Ok(table) => table,
-            Err(error)
-                if matches!(
-                    error.raw_os_error(),
-                    Some(libc::EMFILE | libc::ENFILE | libc::EINTR)
-                ) =>
-            {
-                return Err(error);
-            }
+            Err(error) if is_transient_error(&error) => return Err(error),
             Err(error) => {
                 warn!(%error, "{UNSHARED_WARNING}");
                 Table::create_private()
@@ -445,6 +439,13 @@ fn find_local_address(source: IpAddr, destination: SocketAddr) -> Result<IpAddr,
     })?;
     socket.connect(destination)?;
     Ok(socket.local_addr()?.ip())
+}
+
+fn is_transient_error(error: &io::Error) -> bool {
+    matches!(
+        error.raw_os_error(),
+        Some(libc::EMFILE | libc::ENFILE | libc::EINTR)
+    )
 }
 
 fn read_time_s() -> u64 {

@@ -1,4 +1,5 @@
-//! The entries of one pool, in a file in memory that the processes of a host share.
+//! The entries of one pool, in a file in memory that the processes of a user share. A read also
+//! covers the files of the host's [other users](super::other_users).
 //!
 //! Invariant: a flow's claim and release are written while its socket is bound to the port. The file
 //! therefore needs no lock, with which a paused process could block the others.
@@ -6,19 +7,19 @@
 //! An owner is stored XORed with its `free_time_s`. If only one of the two words was written, as at
 //! a crash or by a release without owners, the entry thus names no vehicle.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::RangeInclusive;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::sync::Mutex;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::sync::{Arc, Mutex};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::geteuid;
 
-use super::PoolKey;
+use super::other_users::{DIRECTORY, NAME_PREFIX, OtherTables, TableList, parse_table_name};
 use super::ownership::{Entry, Owner};
+use super::{PoolKey, read_time_s};
 
-const DIRECTORY: &str = "/dev/shm";
 /// Positions in the file, in 64-bit little-endian words. It starts with each port's `free_time_s`.
 const OWNERS_INDEX: usize = 1 << 16;
 const ID_INDEX: usize = 2 << 16;
@@ -31,7 +32,7 @@ const CHUNK_PORT_COUNT: usize = 1024;
 type Word = [u8; size_of::<u64>()];
 
 pub enum Table {
-    Shared(File),
+    Shared(File, OtherTables),
     /// For a process that cannot use [`DIRECTORY`].
     Private(Mutex<Vec<Word>>),
 }
@@ -39,8 +40,11 @@ pub enum Table {
 impl Table {
     /// `name_prefix` is the result of [`build_name_prefix`].
     pub fn open_shared(name_prefix: &str, key: PoolKey) -> io::Result<Self> {
-        let (source, service_port) = (key.source_address, key.service_port);
-        let path = format!("{DIRECTORY}/{name_prefix}{source}-{service_port}");
+        let pool_name = format!("{name_prefix}{}-{}", key.source_address, key.service_port);
+        let path = format!(
+            "{DIRECTORY}/{NAME_PREFIX}{}-{pool_name}",
+            geteuid().as_raw()
+        );
         // Every user can create names in the directory.
         let file = (File::options().read(true).write(true).create(true))
             .mode(0o600)
@@ -54,16 +58,26 @@ impl Table {
         // No later write can then fail for lack of space.
         let length = compute_offset(WORD_COUNT);
         fallocate(&file, FallocateFlags::empty(), 0, length)?;
-        Ok(Self::Shared(file))
+        // The mode of the creation depends on the umask.
+        file.set_permissions(Permissions::from_mode(0o644))?;
+        Ok(Self::Shared(file, OtherTables::new(pool_name)))
     }
 
     pub fn create_private() -> Self {
         Self::Private(Mutex::new(vec![Word::default(); WORD_COUNT]))
     }
 
-    /// Whether a process that starts now would use the same table.
+    /// Whether a process that starts now would use the same table, and this one reads all others.
     pub fn is_shared(&self) -> bool {
-        matches!(self, Self::Shared(file) if file.metadata().is_ok_and(|each| each.nlink() > 0))
+        matches!(self, Self::Shared(file, _) if file.metadata().is_ok_and(|each| each.nlink() > 0))
+            && !(self.list_other_tables()).is_ok_and(|list| list.has_unreadable_table)
+    }
+
+    fn list_other_tables(&self) -> io::Result<Arc<TableList>> {
+        match self {
+            Self::Shared(_, others) => others.list_tables(),
+            Self::Private(_) => Ok(Arc::default()),
+        }
     }
 
     /// A random number that tells this table from one that replaces it, as after a reboot.
@@ -85,7 +99,13 @@ impl Table {
 
     /// A number that changes after each write of an entry.
     pub fn read_version(&self) -> io::Result<u64> {
-        self.read_word(VERSION_INDEX)
+        let mut version = self.read_word(VERSION_INDEX)?;
+        for file in &self.list_other_tables()?.files {
+            let mut words = [Word::default()];
+            read_other_words(file, VERSION_INDEX, &mut words);
+            version ^= u64::from_le_bytes(words[0]);
+        }
+        Ok(version)
     }
 
     /// Passes each of `ports` and its entry to `visit`, in ascending order.
@@ -95,16 +115,24 @@ impl Table {
         mut visit: impl FnMut(u16, Entry),
     ) -> io::Result<()> {
         let [mut times, mut owners] = [[Word::default(); CHUNK_PORT_COUNT]; 2];
+        let (others, now_s) = (self.list_other_tables()?, read_time_s());
         for first_port in ports.clone().step_by(CHUNK_PORT_COUNT) {
             let remaining_ports = first_port..=*ports.end();
             let count = remaining_ports.len().min(CHUNK_PORT_COUNT);
-            self.read_words(first_port.into(), &mut times[..count])?;
-            self.read_words(OWNERS_INDEX + usize::from(first_port), &mut owners[..count])?;
-            for (port, (time, owner)) in remaining_ports.zip(times.iter().zip(&owners)) {
-                let free_time_s = u64::from_le_bytes(*time);
-                let owner = Owner::from(u64::from_le_bytes(*owner) ^ free_time_s);
-                visit(port, Entry { owner, free_time_s });
+            let (times, owners) = (&mut times[..count], &mut owners[..count]);
+            let (time_index, owner_index) =
+                (first_port.into(), OWNERS_INDEX + usize::from(first_port));
+            self.read_words(time_index, times)?;
+            self.read_words(owner_index, owners)?;
+            let mut entries = Vec::from_iter(decode_entries(times, owners));
+            for file in &others.files {
+                read_other_words(file, time_index, times);
+                read_other_words(file, owner_index, owners);
+                for (entry, other) in entries.iter_mut().zip(decode_entries(times, owners)) {
+                    *entry = other.merge_with(*entry, now_s);
+                }
             }
+            (remaining_ports.zip(entries)).for_each(|(port, entry)| visit(port, entry));
         }
         Ok(())
     }
@@ -134,7 +162,7 @@ impl Table {
 
     fn read_words(&self, index: usize, output: &mut [Word]) -> io::Result<()> {
         match self {
-            Self::Shared(file) => {
+            Self::Shared(file, _) => {
                 file.read_exact_at(output.as_flattened_mut(), compute_offset(index))?;
             }
             Self::Private(words) => {
@@ -146,25 +174,43 @@ impl Table {
 
     fn write_word(&self, index: usize, value: u64) -> io::Result<()> {
         match self {
-            Self::Shared(file) => file.write_all_at(&value.to_le_bytes(), compute_offset(index))?,
+            Self::Shared(file, _) => {
+                file.write_all_at(&value.to_le_bytes(), compute_offset(index))?
+            }
             Self::Private(words) => words.lock().unwrap()[index] = value.to_le_bytes(),
         }
         Ok(())
     }
 }
 
-/// The start of the names of this user's tables in this network namespace.
-pub fn build_name_prefix() -> String {
-    let namespace = std::fs::metadata("/proc/self/ns/net").map_or(0, |entry| entry.ino());
-    format!("trenza-udp-ports-{}-{namespace}-", geteuid().as_raw())
+fn decode_entries(times: &[Word], owners: &[Word]) -> impl Iterator<Item = Entry> {
+    times.iter().zip(owners).map(|(time, owner)| {
+        let free_time_s = u64::from_le_bytes(*time);
+        let owner = Owner::from(u64::from_le_bytes(*owner) ^ free_time_s);
+        Entry { owner, free_time_s }
+    })
 }
 
-/// The pools for which some process has created a shared table.
+/// Another user's file is short while its process creates it, and then has no claim.
+fn read_other_words(file: &File, index: usize, output: &mut [Word]) {
+    if (file.read_exact_at(output.as_flattened_mut(), compute_offset(index))).is_err() {
+        output.fill(Word::default());
+    }
+}
+
+/// What follows the user ID in the names of this network namespace's tables.
+pub fn build_name_prefix() -> String {
+    let namespace = std::fs::metadata("/proc/self/ns/net").map_or(0, |entry| entry.ino());
+    format!("{namespace}-")
+}
+
+/// The pools for which a process of any user has created a shared table.
 pub fn list_shared_pools(name_prefix: &str) -> impl Iterator<Item = PoolKey> {
     let files = std::fs::read_dir(DIRECTORY).into_iter().flatten().flatten();
     files.filter_map(move |file| {
         let name = file.file_name().into_string().ok()?;
-        let (source, service_port) = name.strip_prefix(name_prefix)?.split_once('-')?;
+        let (_, pool_name) = parse_table_name(&name)?;
+        let (source, service_port) = pool_name.strip_prefix(name_prefix)?.split_once('-')?;
         Some(PoolKey {
             source_address: source.parse().ok()?,
             service_port: service_port.parse().ok()?,
