@@ -145,7 +145,7 @@ impl Agent {
 
         let agent = Arc::new(Agent {
             renewer: Renewer::spawn(&endpoint, &config),
-            reporter: Reporter::open(&config),
+            reporter: Reporter::open(&config, &endpoint),
             config: Mutex::new(Arc::new(config)),
             dialers,
             endpoint,
@@ -222,8 +222,8 @@ fn build_client_config(config: &AgentConfig) -> Result<ClientConfig> {
 }
 
 impl StatusSource for Agent {
-    fn list_events(&self, _: Option<String>) -> BoxFuture<'_, Result<EventList>> {
-        Box::pin(async { Ok(self.reporter.recorder.list_events().await) })
+    fn list_events(&self, vehicle: Option<String>) -> BoxFuture<'_, Result<EventList>> {
+        Box::pin(self.reporter.recorder.list_requested_events(vehicle))
     }
 
     fn get_status(&self) -> Status {

@@ -364,7 +364,7 @@ impl StatusSource for Gateway {
             vehicles: self.node.fleet.list_vehicles(&nodes),
             uploads: self.node.uploads.get_status(&nodes),
             nodes,
-            time_ms: fleet::read_clock_ms(),
+            time_ms: fleet::read_system_time_ms(),
             stall_count: self.node.fleet.get_stall_count(),
             event_store_error: self.node.fleet.events.history.get_store_error(),
             services: self.node.get_service_status(),

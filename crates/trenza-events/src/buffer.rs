@@ -1,6 +1,7 @@
 //! The records and cursors that the database does not have yet.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use trenza_wire::status::LogCursor;
 
@@ -8,8 +9,8 @@ use crate::record::{Cursors, MAX_CURSOR_COUNT, Record};
 
 #[derive(Clone, Default)]
 pub struct Buffer {
-    /// By log and position.
-    pub records: BTreeMap<(i64, i64), Record>,
+    /// By log and position. They are shared, because each transaction copies the buffer under its lock.
+    pub records: BTreeMap<(i64, i64), Arc<Record>>,
     /// By scope. They also cover records that the limit has removed.
     pub cursors: HashMap<String, Cursors>,
 }
@@ -23,7 +24,8 @@ impl Buffer {
         for (scope, cursor) in record.list_cursors(log_id) {
             self.advance_cursor(scope, cursor);
         }
-        self.records.insert((log_id, record.position), record);
+        self.records
+            .insert((log_id, record.position), Arc::new(record));
         if self.records.len() > max_count {
             self.remove_excess(max_count - max_count / 8);
         }

@@ -12,7 +12,8 @@ use trenza_wire::status::{Event, EventKind, EventNotes, LogCursor};
 
 use crate::buffer::Buffer;
 use crate::record::{
-    Cursors, MAX_CHANGE_COUNT, MAX_CURSOR_COUNT, MAX_STALL_COUNT, Options, RETENTION_MS, Record,
+    Cursors, DAY_MS, MAX_CHANGE_COUNT, MAX_CURSOR_COUNT, MAX_STALL_COUNT, Options, RETENTION_MS,
+    Record,
 };
 
 const SCHEMA_VERSION: i64 = 1;
@@ -21,6 +22,9 @@ const PAGE_SIZE: i64 = 4096;
 const SIZE_CHECK_INTERVAL: usize = 16;
 /// Expiry visits every vehicle, so it runs rarely.
 const EXPIRY_INTERVAL_MS: u64 = 3_600_000;
+/// The events of this many days stay whatever the clock says. They cover the retention, today, and
+/// the day of a wrong clock.
+const MIN_DAY_COUNT: i64 = RETENTION_MS / DAY_MS + 2;
 
 const SCHEMA: &str = "
 BEGIN;
@@ -48,11 +52,12 @@ END;
 PRAGMA user_version = 1;
 COMMIT;";
 
+/// Of two equal versions in one log, the later has a corrected time.
 const INSERT_EVENT: &str = "
 INSERT INTO events VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)
 ON CONFLICT DO UPDATE SET version = ?3, time_ms = ?5, content = ?6, log_id = ?7, position = ?8,
     source_id = ?9, source_position = ?10
-WHERE ?3 > version AND ?4 = is_stall";
+WHERE ?4 = is_stall AND (?3 > version OR (?3 = version AND ?7 = log_id AND ?8 > position))";
 
 /// `revision` orders the cursors of a scope by their latest change, without a clock.
 const INSERT_CURSOR: &str = "
@@ -71,16 +76,35 @@ const DELETE_EXPIRED_EVENTS: &str = "
 DELETE FROM events WHERE rowid IN (
     SELECT events.rowid FROM counts CROSS JOIN events USING (vehicle, is_stall) WHERE time_ms < ?1)";
 
+const SELECT_LATEST_TIME: &str = "
+SELECT max((SELECT max(time_ms) FROM events
+    WHERE vehicle = counts.vehicle AND is_stall = counts.is_stall AND time_ms < ?1)) FROM counts";
+
+const COPY_UNNAMED_EVENTS: &str = "
+INSERT INTO events
+SELECT ?1, id, version, is_stall, time_ms, content, log_id, position, source_id, source_position
+FROM events WHERE vehicle = 'self' ORDER BY id LIMIT ?2 ON CONFLICT DO NOTHING";
+
+const DELETE_UNNAMED_EVENTS: &str = "
+DELETE FROM events WHERE rowid IN (SELECT rowid FROM events WHERE vehicle = 'self' ORDER BY id LIMIT ?1)";
+
 const RECORD_COLUMNS: &str = "position, vehicle, id, time_ms, content, source_id, source_position";
 
+/// Why the file cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum DatabaseError {
+    /// An error of SQLite.
     #[error(transparent)]
     Sqlite(#[from] rusqlite::Error),
+    /// The file is of a later release.
     #[error("format version {0}, expected {SCHEMA_VERSION}")]
     Version(i64),
+    /// The operation has blocked.
     #[error("the disk does not answer")]
     Timeout,
+    /// The file was corrupt or deleted, and the operation has found a new one.
+    #[error("the file has been replaced")]
+    Replaced,
 }
 
 impl DatabaseError {
@@ -111,7 +135,11 @@ pub struct Database {
     max_page_count: i64,
     /// Open only while it is in use, so that an idle process holds no descriptor and no cache.
     connection: Option<Connection>,
-    expiry_time_ms: i64,
+    own_vehicle: Option<String>,
+    /// Whether an operation has succeeded on the present file.
+    has_file: bool,
+    /// The time of the latest expiry, and the time before which it has removed the events.
+    expiry: Option<(i64, Option<i64>)>,
 }
 
 impl Database {
@@ -120,12 +148,23 @@ impl Database {
             path: options.path.clone(),
             max_page_count: options.max_size / PAGE_SIZE,
             connection: None,
-            expiry_time_ms: 0,
+            own_vehicle: options.own_vehicle.clone(),
+            has_file: false,
+            expiry: None,
         }
     }
 
     pub fn close(&mut self) {
         self.connection = None;
+    }
+
+    /// The time before which the latest expiry has removed the events.
+    pub fn get_cutoff_ms(&self) -> Option<i64> {
+        self.expiry?.1
+    }
+
+    fn get_max_used_count(&self) -> i64 {
+        self.max_page_count - self.max_page_count / 8
     }
 
     fn open_connection(&self) -> Result<Connection> {
@@ -134,41 +173,49 @@ impl Database {
         connection.pragma_update(None, "max_page_count", self.max_page_count)?;
         connection.pragma_update(None, "temp_store", "memory")?;
         match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
+            0 if self.has_file => return Err(DatabaseError::Replaced),
             0 => connection.execute_batch(SCHEMA)?,
             SCHEMA_VERSION => {}
             version => return Err(DatabaseError::Version(version)),
         }
+        if let Some(vehicle) = self.own_vehicle.as_deref().filter(|name| *name != "self") {
+            assign_unnamed_events(&connection, vehicle, self.get_max_used_count())?;
+        }
         Ok(connection)
     }
 
-    /// Runs `operation`. A corrupt file is renamed, and the operation repeated on a new one.
+    /// Runs `operation`. A corrupt file is renamed, so that the next operation begins a new one.
     fn run<T>(&mut self, operation: &dyn Fn(&Connection) -> Result<T>) -> Result<T> {
-        let attempt = |database: &mut Self| {
-            let connection = database.connection.take();
-            let connection = connection.map_or_else(|| database.open_connection(), Ok)?;
-            let value = operation(&connection)?;
-            database.connection = Some(connection);
-            Ok(value)
-        };
-        let result: Result<T> = attempt(self);
+        let connection = self.connection.take();
+        let connection = connection.map_or_else(|| self.open_connection(), Ok);
+        let result = connection.and_then(|connection| Ok((operation(&connection)?, connection)));
         let new_path = self.path.with_extension("corrupt");
         match result {
+            Ok((value, connection)) => {
+                (self.connection, self.has_file) = (Some(connection), true);
+                return Ok(value);
+            }
+            Err(DatabaseError::Replaced) => {
+                warn!(path = ?self.path, "the event store was deleted; beginning a new one");
+            }
             Err(error)
                 if error.is_corruption() && std::fs::rename(&self.path, &new_path).is_ok() =>
             {
                 warn!(?new_path, %error, "the event store is corrupt; beginning a new one");
-                attempt(self)
             }
-            result => result,
+            Err(error) => return Err(error),
         }
+        self.has_file = false;
+        Err(DatabaseError::Replaced)
     }
 
     /// Stores `buffer`. Events expire only if `now_ms` is known.
     pub fn write_buffer(&mut self, buffer: &Buffer, now_ms: Option<i64>) -> Result<()> {
-        let expiry_time_ms =
-            now_ms.filter(|now_ms| now_ms.abs_diff(self.expiry_time_ms) > EXPIRY_INTERVAL_MS);
-        let max_used_count = self.max_page_count - self.max_page_count / 8;
-        self.run(&|connection| {
+        let expiry_time_ms = now_ms.filter(|now_ms| {
+            (self.expiry).is_none_or(|(time_ms, _)| now_ms.abs_diff(time_ms) > EXPIRY_INTERVAL_MS)
+        });
+        let max_used_count = self.get_max_used_count();
+        let expiry = self.run(&|connection| {
             let transaction = connection.unchecked_transaction()?;
             for (index, ((log_id, _), record)) in buffer.records.iter().enumerate() {
                 if index % SIZE_CHECK_INTERVAL == 0 {
@@ -184,12 +231,14 @@ impl Database {
                 let mut statement = connection.prepare_cached(DELETE_OLD_CURSORS)?;
                 statement.execute(params![scope, MAX_CURSOR_COUNT as i64])?;
             }
-            if let Some(now_ms) = expiry_time_ms {
-                remove_expired(connection, now_ms)?;
-            }
-            Ok(transaction.commit()?)
+            let expiry = match expiry_time_ms {
+                Some(now_ms) => Some((now_ms, remove_expired(connection, now_ms)?)),
+                None => None,
+            };
+            transaction.commit()?;
+            Ok(expiry)
         })?;
-        self.expiry_time_ms = expiry_time_ms.unwrap_or(self.expiry_time_ms);
+        self.expiry = expiry.or(self.expiry);
         Ok(())
     }
 
@@ -303,13 +352,49 @@ fn limit_size(connection: &Connection, max_used_count: i64) -> Result<()> {
     Ok(())
 }
 
-/// Also removes the cursors of logs and vehicles that have no event left.
-fn remove_expired(connection: &Connection, now_ms: i64) -> Result<()> {
-    connection.execute(DELETE_EXPIRED_EVENTS, [now_ms.saturating_sub(RETENTION_MS)])?;
-    Ok(connection.execute_batch(
+/// Gives `vehicle` the events that an agent of release 0.5 has stored as `self`.
+fn assign_unnamed_events(
+    connection: &Connection,
+    vehicle: &str,
+    max_used_count: i64,
+) -> Result<()> {
+    let mut query = connection.prepare("SELECT 1 FROM events WHERE vehicle = 'self'")?;
+    let transaction = connection.unchecked_transaction()?;
+    let count = SIZE_CHECK_INTERVAL as i64;
+    while query.exists([])? {
+        limit_size(connection, max_used_count)?;
+        (connection.prepare_cached(COPY_UNNAMED_EVENTS)?).execute(params![vehicle, count])?;
+        (connection.prepare_cached(DELETE_UNNAMED_EVENTS)?).execute([count])?;
+    }
+    Ok(transaction.commit()?)
+}
+
+/// The start of the earliest of the latest [`MIN_DAY_COUNT`] days with events, if there are that many.
+fn find_earliest_kept_day_ms(connection: &Connection, now_ms: i64) -> Result<Option<i64>> {
+    let mut statement = connection.prepare(SELECT_LATEST_TIME)?;
+    let mut start_ms = now_ms.saturating_add(1);
+    for _ in 0..MIN_DAY_COUNT {
+        let Some(time_ms) = statement.query_row([start_ms], |row| row.get::<_, Option<i64>>(0))?
+        else {
+            return Ok(None);
+        };
+        start_ms = time_ms.saturating_sub(time_ms.rem_euclid(DAY_MS));
+    }
+    Ok(Some(start_ms))
+}
+
+/// Returns the time before which it has removed the events. A step of the clock adds only one day with
+/// events, so it removes none early. This also removes the cursors of logs and vehicles without events.
+fn remove_expired(connection: &Connection, now_ms: i64) -> Result<Option<i64>> {
+    let cutoff_ms = find_earliest_kept_day_ms(connection, now_ms)?;
+    if let Some(cutoff_ms) = cutoff_ms {
+        connection.execute(DELETE_EXPIRED_EVENTS, [cutoff_ms])?;
+    }
+    connection.execute_batch(
         "DELETE FROM counts WHERE event_count = 0;
          DELETE FROM cursors WHERE scope = ''
              AND NOT EXISTS (SELECT 1 FROM events WHERE events.log_id = cursors.log_id);
          DELETE FROM cursors WHERE scope != '' AND scope NOT IN (SELECT vehicle FROM counts);",
-    )?)
+    )?;
+    Ok(cutoff_ms)
 }

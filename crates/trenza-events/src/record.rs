@@ -7,8 +7,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trenza_wire::status::{Event, LogCursor};
 
-/// How long an event is kept, unless a limit removes it sooner.
-pub const RETENTION_MS: i64 = 30 * 86_400_000;
+/// The least time for which an event is kept, unless a limit removes it sooner.
+pub const RETENTION_MS: i64 = 30 * DAY_MS;
+pub(crate) const DAY_MS: i64 = 86_400_000;
 /// Each vehicle keeps this many stalls, and other events. A flapping link thus displaces no stall.
 pub(crate) const MAX_STALL_COUNT: i64 = 2000;
 pub(crate) const MAX_CHANGE_COUNT: i64 = 8000;
@@ -19,6 +20,15 @@ pub(crate) const HELD_LOGS: &str = "";
 
 /// The latest position of each log, by its ID.
 pub type Cursors = BTreeMap<i64, i64>;
+
+/// The cursors of one scope.
+#[derive(Debug)]
+pub struct CursorList {
+    /// The history has each log at least up to here.
+    pub cursors: Cursors,
+    /// Whether the file was readable. Otherwise the history may have more.
+    pub is_complete: bool,
+}
 
 /// The location and limits of a history.
 #[derive(Clone, Debug)]
@@ -35,6 +45,8 @@ pub struct Options {
     pub write_interval: Duration,
     /// How many transactions may exceed that rate.
     pub write_burst_count: u32,
+    /// On an agent, its present name, which gets the events that release 0.5 has stored without one.
+    pub own_vehicle: Option<String>,
 }
 
 /// One entry of a log.

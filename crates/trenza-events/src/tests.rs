@@ -7,8 +7,13 @@ use rand::{RngExt, SeedableRng};
 use trenza_wire::status::{Event, EventKind, LogCursor, StallCause, StallEvent};
 
 use super::*;
+use crate::record::DAY_MS;
 
 fn open_history(path: &Path, max_size: i64) -> Arc<History> {
+    open_own_history(path, max_size, None)
+}
+
+fn open_own_history(path: &Path, max_size: i64, own_vehicle: Option<&str>) -> Arc<History> {
     History::open(Options {
         path: path.into(),
         max_size,
@@ -16,6 +21,7 @@ fn open_history(path: &Path, max_size: i64) -> Arc<History> {
         write_delay: Duration::from_secs(3600),
         write_interval: Duration::ZERO,
         write_burst_count: 0,
+        own_vehicle: own_vehicle.map(Into::into),
     })
 }
 
@@ -34,14 +40,22 @@ fn create_stall(start_s: i64, duration_s: u64, cause: StallCause, has_ended: boo
 }
 
 async fn copy_logs(source: &Arc<History>, target: &Arc<History>, max_count: usize) {
-    let known = target.read_log_cursors().await;
-    for (log_id, end_position) in source.read_log_cursors().await {
+    let known = target.read_log_cursors().await.cursors;
+    let generation = target.get_generation();
+    for (log_id, end_position) in source.read_log_cursors().await.cursors {
         let position = known.get(&log_id).copied().unwrap_or(0);
-        if position < end_position {
-            let start = LogCursor { log_id, position };
-            target.merge_batch(source.read_log(start, end_position, max_count).await);
+        let start = LogCursor { log_id, position };
+        if position < end_position
+            && let Ok(batch) =
+                (source.read_log(start, end_position, max_count, source.get_generation())).await
+        {
+            target.merge_batch(batch, generation).await;
         }
     }
+}
+
+async fn count_events(history: &Arc<History>, vehicle: &str) -> usize {
+    history.list_events(vehicle).await.events.len()
 }
 
 #[tokio::test]
@@ -133,14 +147,110 @@ async fn a_flood_displaces_neither_stalls_nor_another_vehicles_events() {
 }
 
 #[tokio::test]
-async fn events_expire_only_by_a_known_clock() {
+async fn events_expire_by_the_days_with_events_and_not_by_a_step_of_the_clock() {
     let directory = tempfile::tempdir().unwrap();
-    let history = open_history(&directory.path().join("events.db"), 1 << 20);
-    for (time_ms, expected_count) in [(999, 1), (1000, 1)] {
-        history.append_event("a", create_change(time_ms), None);
+    let path = directory.path().join("events.db");
+    let record_day = async |day: i64| {
+        let history = open_history(&path, 1 << 20);
+        history.start_expiry(move || day * DAY_MS + 1);
+        history.append_event("a", create_change(day * DAY_MS), None);
         history.flush().await;
-        assert_eq!(history.list_events("a").await.events.len(), expected_count);
-        history.start_expiry(|| RETENTION_MS + 1000);
+        history.list_events("a").await.events[0].time_ms / DAY_MS
+    };
+    for day in 0..40 {
+        assert_eq!(record_day(day).await, (day - 31).max(0));
+    }
+    // Day 9 is 30 days before the true time.
+    assert_eq!(record_day(1000).await, 9);
+    assert_eq!(record_day(40).await, 9);
+}
+
+#[tokio::test]
+async fn an_unreadable_log_is_copied_later_and_delays_no_new_event() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, moved_path] = ["a", "moved"].map(|name| directory.path().join(name));
+    let (source, target) = (
+        open_history(&path, 1 << 20),
+        open_history(&directory.path().join("b"), 1 << 20),
+    );
+    (0..5).for_each(|time_ms| source.append_event("a", create_change(time_ms), None));
+    source.flush().await;
+    std::fs::rename(&path, &moved_path).unwrap();
+    std::fs::create_dir(&path).unwrap();
+    source.append_event("a", create_change(5), None);
+    for _ in 0..2 {
+        copy_logs(&source, &target, 100).await;
+    }
+    assert_eq!(count_events(&target, "a").await, 1);
+    std::fs::remove_dir(&path).unwrap();
+    std::fs::rename(&moved_path, &path).unwrap();
+    copy_logs(&source, &target, 100).await;
+    assert_eq!(count_events(&target, "a").await, 6);
+}
+
+#[tokio::test]
+async fn a_file_that_is_lost_in_use_is_filled_again() {
+    for content in [None, Some([0xff; 8192])] {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, peer_path] = ["a", "b"].map(|name| directory.path().join(name));
+        let [history, peer] = [&path, &peer_path].map(|path| open_history(path, 1 << 20));
+        for time_ms in 0..2 {
+            for (source, target) in [(&history, &peer), (&peer, &history)] {
+                source.append_event("a", create_change(time_ms), None);
+                copy_logs(source, target, 100).await;
+            }
+            if time_ms == 0 {
+                history.flush().await;
+            }
+        }
+        std::fs::write(&path, content.as_ref().map_or(&[][..], |bytes| bytes)).unwrap();
+        history.flush().await;
+        copy_logs(&peer, &history, 100).await;
+        assert_eq!(count_events(&history, "a").await, 4);
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_waits_for_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] =
+        ["a", "b"].map(|name| open_history(&directory.path().join(name), 1 << 30));
+    for time_ms in 0..5000 {
+        source.append_event("a", create_change(time_ms), None);
+        if time_ms % 500 == 0 {
+            source.flush().await;
+        }
+    }
+    let copy = async {
+        for _ in 0..50 {
+            copy_logs(&source, &target, 100).await;
+        }
+    };
+    let flush_slowly = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            target.flush().await;
+        }
+    };
+    tokio::select! {
+        () = copy => {}
+        () = flush_slowly => {}
+    }
+    assert_eq!(count_events(&target, "a").await, 5000);
+}
+
+#[tokio::test]
+async fn unnamed_events_of_release_0_5_get_the_first_name() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("events.db");
+    let history = open_history(&path, 1 << 20);
+    (0..100).for_each(|time_ms| history.append_event("self", create_change(time_ms), None));
+    history.flush().await;
+    let expected = history.list_events("self").await.events;
+    for name in ["a", "b"] {
+        let history = open_own_history(&path, 1 << 20, Some(name));
+        assert_eq!(history.list_events("a").await.events, expected);
+        assert_eq!(count_events(&history, "b").await, 0);
     }
 }
 

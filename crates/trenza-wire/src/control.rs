@@ -93,6 +93,9 @@ pub enum Message {
         class: ClassName,
         end: LogCursor,
         events: Vec<Event>,
+        /// Whose they are. A connection can have the certificate of a router's former name.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        vehicle: Option<String>,
     },
     /// The answer to each of those, with the gateway's Unix time.
     EventCursors {

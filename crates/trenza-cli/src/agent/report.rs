@@ -49,10 +49,10 @@ pub struct Reporter {
 }
 
 impl Reporter {
-    pub fn open(config: &AgentConfig) -> Self {
+    pub fn open(config: &AgentConfig, endpoint: &trenza::Endpoint) -> Self {
         Self {
             monitor: Mutex::new(Monitor::new()),
-            recorder: Recorder::open(&config.state_directory),
+            recorder: Recorder::open(&config.state_directory, endpoint.watch_credentials()),
             instance: rand::random(),
             report_count: AtomicU64::default(),
             sample: watch::Sender::default(),

@@ -1,5 +1,6 @@
 //! The fleet: this node's own vehicles, merged with those of the other nodes.
 
+mod clock;
 mod clock_offset;
 mod cluster;
 mod events;
@@ -14,8 +15,8 @@ use std::collections::HashMap;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, LazyLock, Mutex, Once};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::sync::{Arc, Mutex, Once};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tokio::sync::Semaphore;
@@ -28,6 +29,8 @@ use trenza_wire::status::{
     NodeStatus, VehicleReport, VehicleState, VehicleStatus, sort_worst_first,
 };
 
+pub use self::clock::read_system_time_ms;
+use self::clock::{read_clock_ms, read_clock_step_ms};
 pub use self::cluster::Cluster;
 use self::events::FleetHistory;
 use self::link_activity::SILENCE_TIMEOUT_MS;
@@ -93,13 +96,6 @@ pub struct Fleet {
     file: StateFile,
     forgotten_file: StateFile,
     stall_count: AtomicU64,
-}
-
-/// The Unix time in milliseconds, without the steps that the system clock has made since the start.
-pub fn read_clock_ms() -> i64 {
-    static START: LazyLock<(Instant, Duration)> =
-        LazyLock::new(|| (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default()));
-    (START.1 + START.0.elapsed()).as_millis() as i64
 }
 
 impl Fleet {
@@ -212,6 +208,8 @@ impl Fleet {
             .unwrap()
             .add_reasons(now_ms, &mut vehicles);
         sort_worst_first(&mut vehicles);
+        let step_ms = read_clock_step_ms();
+        (vehicles.iter_mut()).for_each(|vehicle| table::shift_times(vehicle, step_ms));
         vehicles.into()
     }
 
@@ -234,7 +232,9 @@ impl Fleet {
 
     async fn save_forgotten(&self) {
         let forgotten = self.table.lock().unwrap().take_unsaved_forgotten();
-        if let Some(forgotten) = forgotten {
+        if let Some(mut forgotten) = forgotten {
+            let step_ms = read_clock_step_ms();
+            (forgotten.values_mut()).for_each(|time_ms| *time_ms += step_ms);
             self.forgotten_file.save(forgotten).await;
         }
     }
@@ -362,8 +362,16 @@ impl Fleet {
 
     /// Returns the number of vehicles.
     pub async fn save_table(&self) -> usize {
-        self.table.lock().unwrap().remove_expired(read_clock_ms());
-        let vehicles = self.table.lock().unwrap().list_vehicles();
+        let step_ms = read_clock_step_ms();
+        // The clock alone may be wrong. The history's days confirm that the time has passed.
+        if let Some(cutoff_ms) = self.events.history.get_cutoff_ms() {
+            let confirmed_time_ms = cutoff_ms + trenza_events::RETENTION_MS - step_ms;
+            (self.table.lock().unwrap()).remove_expired(confirmed_time_ms);
+        }
+        let mut vehicles = self.table.lock().unwrap().list_vehicles();
+        if step_ms != 0 {
+            (vehicles.iter_mut()).for_each(|each| table::shift_times(Arc::make_mut(each), step_ms));
+        }
         let vehicle_count = vehicles.len();
         tokio::join!(
             self.file.save(vehicles),

@@ -19,7 +19,7 @@ pub const FAKETIME_LIBRARY: &str = "/usr/$LIB/faketime/libfaketimeMT.so.1";
 const CLOCK_AT_1970: &str = "@1970-01-02 00:00:00";
 
 /// Sets the clock of a node from [`start_with_clock`], in libfaketime's format.
-fn set_clock(node: &Node, time: &str) {
+pub fn set_clock(node: &Node, time: &str) {
     let staged = node.config_path().with_extension("staged");
     fs::write(&staged, time).unwrap();
     fs::rename(staged, node.config_path().with_extension("clock")).unwrap();

@@ -4,6 +4,7 @@ mod alerts;
 mod browser;
 mod causes;
 mod degradation;
+mod event_clocks;
 mod events;
 mod failed_services;
 mod health_checks;

@@ -12,14 +12,15 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use anyhow::{Result, bail};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tracing::{info, warn};
-use trenza::LinkStats;
+use trenza::{Credentials, LinkStats, PeerIdentity};
 use trenza_events::{History, Options};
 use trenza_wire::status::{
-    AgentState, ConnectedGateway, Event, EventKind, EventList, Resumption, StallCause, StallEvent,
-    VehicleReport,
+    AgentState, ConnectedGateway, Event, EventKind, EventList, LogCursor, Resumption, StallCause,
+    StallEvent, VehicleReport,
 };
 
 use self::age_levels::AgeLevels;
@@ -29,20 +30,23 @@ pub use self::stalls::{FeedMeasurement, find_cause};
 use self::stalls::{StallTracker, close_inherited_stall};
 use crate::agent::Agent;
 
-/// The name under which the agent's own history has its events, whatever its certificate says.
-const VEHICLE: &str = "self";
 /// A backup link counts as in use for this time after it has carried the feed, which has pauses.
 const BACKUP_HOLD_DURATION: Duration = Duration::from_secs(3);
 /// How long the end of an inherited stall waits for a gateway's clock.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A change of the gateway's clock by this much is a step, which also corrects the unsent events.
+const MIN_CLOCK_STEP_MS: i64 = 2000;
 const MAX_BUFFERED_COUNT: usize = 2000;
 
 pub struct Recorder {
     history: Arc<History>,
-    clock: Mutex<EventClock>,
+    credentials: watch::Receiver<Credentials>,
+    clock: Arc<Mutex<EventClock>>,
     /// Whether the stored events have a gateway's time.
     is_corrected: watch::Sender<bool>,
     state: Mutex<SampleState>,
+    /// How far any gateway has this process's log.
+    sent_end: Mutex<Option<LogCursor>>,
 }
 
 #[derive(Default)]
@@ -55,7 +59,7 @@ struct SampleState {
 }
 
 impl Recorder {
-    pub fn open(state_directory: &Path) -> Self {
+    pub fn open(state_directory: &Path, credentials: watch::Receiver<Credentials>) -> Self {
         let history = History::open(Options {
             path: state_directory.join("events.db"),
             max_size: 4 << 20,
@@ -63,12 +67,15 @@ impl Recorder {
             write_delay: Duration::from_millis(500),
             write_interval: Duration::from_secs(60),
             write_burst_count: 60,
+            own_vehicle: Some(parse_vehicle_name(&credentials)),
         });
         let recorder = Self {
             history,
-            clock: Mutex::default(),
+            credentials,
+            clock: Arc::default(),
             is_corrected: watch::Sender::default(),
             state: Mutex::default(),
+            sent_end: Mutex::default(),
         };
         let state = AgentState::Started;
         recorder
@@ -76,8 +83,22 @@ impl Recorder {
         recorder
     }
 
-    pub async fn list_events(&self) -> EventList {
-        self.history.list_events(VEHICLE).await
+    /// The name in the present certificate. The events of a former one stay with that name.
+    pub fn get_vehicle_name(&self) -> String {
+        parse_vehicle_name(&self.credentials)
+    }
+
+    /// An error if the operator names another `vehicle`.
+    pub async fn list_requested_events(&self, vehicle: Option<String>) -> Result<EventList> {
+        let own_name = self.get_vehicle_name();
+        if let Some(name) = vehicle.filter(|name| *name != own_name) {
+            bail!("this agent is {own_name:?}; ask a gateway for the events of {name:?}");
+        }
+        Ok(self.list_events().await)
+    }
+
+    async fn list_events(&self) -> EventList {
+        self.history.list_events(&self.get_vehicle_name()).await
     }
 
     pub fn get_store_error(&self) -> Option<String> {
@@ -89,7 +110,8 @@ impl Recorder {
     }
 
     fn append_event(&self, event: Event) {
-        self.history.append_event(VEHICLE, event, None);
+        self.history
+            .append_event(&self.get_vehicle_name(), event, None);
     }
 
     /// Records what has changed since the previous sample.
@@ -165,26 +187,35 @@ impl Recorder {
     }
 
     /// Takes the time from a gateway's answer to a request that was sent at `request_time_ms` since
-    /// boot. The first call also corrects the stored events.
-    async fn record_gateway_time(&self, request_time_ms: i64, gateway_time_ms: i64) {
-        let clock = {
-            let mut clock = self.clock.lock().unwrap();
-            clock.record_answer(request_time_ms..=read_boot_time_ms(), gateway_time_ms);
-            clock.clone()
-        };
+    /// boot. The first call also corrects the stored events, and a later one returns the clock's step.
+    async fn record_gateway_time(&self, request_time_ms: i64, gateway_time_ms: i64) -> Option<i64> {
+        let step_ms = (self.clock.lock().unwrap())
+            .record_answer(request_time_ms..=read_boot_time_ms(), gateway_time_ms);
         if *self.is_corrected.borrow() {
-            return;
+            return (step_ms.abs() >= MIN_CLOCK_STEP_MS).then_some(step_ms);
         }
-        let corrected = clock.correct_events(self.list_events().await.events);
-        for (index, event) in corrected.into_iter().enumerate() {
+        let clock = self.clock.lock().unwrap().clone();
+        let events = self.list_events().await.events;
+        self.append_events(clock.correct_events(events)).await;
+        let clock = Arc::clone(&self.clock);
+        (self.history).start_expiry(move || clock.lock().unwrap().read_time_ms());
+        self.is_corrected.send_replace(true);
+        None
+    }
+
+    async fn append_events(&self, events: Vec<Event>) {
+        for (index, event) in events.into_iter().enumerate() {
             self.append_event(event);
             if (index + 1) % (MAX_BUFFERED_COUNT / 2) == 0 {
                 self.history.flush().await;
             }
         }
-        self.history.start_expiry(move || clock.read_time_ms());
-        self.is_corrected.send_replace(true);
     }
+}
+
+fn parse_vehicle_name(credentials: &watch::Receiver<Credentials>) -> String {
+    let certificates = credentials.borrow().certificates.clone();
+    PeerIdentity::new(certificates).name().to_owned()
 }
 
 fn log_event(event: &Event) {

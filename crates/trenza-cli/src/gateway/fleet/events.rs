@@ -17,8 +17,9 @@ use trenza_wire::status::{
     VehicleState, VehicleStatus,
 };
 
-use super::table::{ClusterView, compute_current_status};
-use super::{Fleet, read_clock_ms};
+use super::Fleet;
+use super::clock::{read_clock_ms, read_clock_step_ms, read_system_time_ms};
+use super::table::{ClusterView, compute_current_status, shift_times};
 
 /// What a message and each of its events add to the time until the vehicle's next one is read.
 const MESSAGE_COST: Duration = Duration::from_millis(50);
@@ -43,8 +44,9 @@ impl FleetHistory {
             write_delay: Duration::from_secs(1),
             write_interval: Duration::ZERO,
             write_burst_count: 0,
+            own_vehicle: None,
         });
-        history.start_expiry(read_clock_ms);
+        history.start_expiry(read_system_time_ms);
         Self {
             history,
             read_times: Mutex::default(),
@@ -58,12 +60,13 @@ impl FleetHistory {
         mut control: ControlStream,
         mut message: Message,
     ) -> Result<Infallible> {
+        let generation = self.history.get_generation();
         loop {
             let cursors = match message {
                 Message::QueryEvents { class, log_ids } => {
                     control.set_class(class.into());
                     self.wait_for_turn(vehicle, 0).await;
-                    let mut cursors = self.history.read_source_cursors(vehicle).await;
+                    let mut cursors = self.history.read_source_cursors(vehicle).await.cursors;
                     let find_cursor = |log_id| {
                         Some(LogCursor {
                             log_id,
@@ -72,16 +75,30 @@ impl FleetHistory {
                     };
                     Some(log_ids.into_iter().filter_map(find_cursor).collect())
                 }
-                Message::Events { class, end, events } => {
+                Message::Events {
+                    class,
+                    end,
+                    events,
+                    vehicle: owner,
+                } => {
+                    ensure!(
+                        owner.as_ref().is_none_or(|owner| owner == vehicle),
+                        "the events are of {owner:?}, and the connection is of {vehicle:?}"
+                    );
                     control.set_class(class.into());
                     self.wait_for_turn(vehicle, events.len()).await;
+                    self.history.wait_for_capacity().await;
+                    ensure!(
+                        self.history.get_generation() == generation,
+                        "events.db was replaced after the stream's start"
+                    );
                     self.append_agent_events(vehicle, end, events);
                     Some(Vec::new())
                 }
                 _ => None,
             };
             if let Some(cursors) = cursors {
-                let time_ms = read_clock_ms();
+                let time_ms = read_system_time_ms();
                 control
                     .send_message(&Message::EventCursors { cursors, time_ms })
                     .await?;
@@ -104,7 +121,7 @@ impl FleetHistory {
     fn append_agent_events(&self, vehicle: &str, end: LogCursor, mut events: Vec<Event>) {
         events
             .retain(|event| !matches!(event.kind, EventKind::Contact { .. } | EventKind::Unknown));
-        let (now_ms, count) = (read_clock_ms(), events.len());
+        let (now_ms, count) = (read_system_time_ms(), events.len());
         for (index, mut event) in events.into_iter().enumerate() {
             event.sanitize_values(now_ms);
             if let Some(stall) = event
@@ -121,7 +138,10 @@ impl FleetHistory {
 
     /// Records what this node's status `new` of a vehicle adds to `old`.
     pub(super) fn record_status(&self, old: Option<&VehicleStatus>, new: &VehicleStatus) {
-        let append_event = |event| self.history.append_event(&new.name, event, None);
+        let append_event = |mut event: Event| {
+            event.time_ms += read_clock_step_ms();
+            self.history.append_event(&new.name, event, None);
+        };
         let old_state = old.map(|old| old.state);
         let is_heard = new.state != VehicleState::Stalled;
         if is_heard == (old_state == Some(VehicleState::Stalled)) {
@@ -238,8 +258,12 @@ impl Fleet {
             read_clock_ms(),
             ClusterView::new(self.node_id, nodes, false),
         );
-        let status = row.map(|row| compute_current_status(now_ms, &row, &view));
-        let stall = status.and_then(|status| find_present_stall(now_ms, &status, &list.events));
+        let step_ms = read_clock_step_ms();
+        let stall = row.and_then(|row| {
+            let mut status = compute_current_status(now_ms, &row, &view);
+            shift_times(&mut status, step_ms);
+            find_present_stall(now_ms + step_ms, &status, &list.events)
+        });
         list.events.extend(stall);
         Ok(list)
     }

@@ -60,9 +60,9 @@ impl Replication {
         let (mut send, mut receive) = connection.accept_bi().await?;
         loop {
             let query: Query = read_message(&mut receive, MAX_MESSAGE_LENGTH).await?;
-            let own = self.history.get_log_end();
+            let (generation, own) = (self.history.get_generation(), self.history.get_log_end());
             let ends = match query.is_relay {
-                true => self.history.read_log_cursors().await,
+                true => self.history.read_log_cursors().await.cursors,
                 false => [(own.log_id, own.position)].into(),
             };
             let (mut batches, mut room) = (Vec::new(), MAX_RECORD_COUNT);
@@ -70,7 +70,9 @@ impl Replication {
                 let position = query.cursors.get(&log_id).copied().unwrap_or(0);
                 if position < end_position && room > 0 {
                     let start = LogCursor { log_id, position };
-                    let batch = self.history.read_log(start, end_position, room).await;
+                    let batch = self.history.read_log(start, end_position, room, generation);
+                    // The peer keeps its cursor, and asks again.
+                    let Ok(batch) = batch.await else { break };
                     room -= batch.records.len();
                     batches.push(batch);
                 }
@@ -84,12 +86,15 @@ impl Replication {
         }
     }
 
-    /// A peer of a release without a history never answers, which costs nothing.
     pub async fn follow_peer(&self, connection: &Connection) -> Result<Infallible> {
         let (mut send, mut receive) = connection.open_bi().await?;
-        let mut cursors = self.history.read_log_cursors().await;
+        let (mut cursors, mut cursor_generation) = (Cursors::new(), None);
         let (mut relay_time, mut is_relay, mut has_backlog) = (None, false, false);
         loop {
+            let generation = self.history.get_generation();
+            if cursor_generation.replace(generation) != Some(generation) {
+                cursors = self.history.read_log_cursors().await.cursors;
+            }
             let was_relay = is_relay;
             // A long relay alternates with the present log.
             let is_relay_due = !was_relay && relay_time.is_some_and(|time| Instant::now() >= time);
@@ -113,7 +118,7 @@ impl Replication {
                 .insert(answer.log_id, Instant::now());
             for batch in answer.batches {
                 cursors.insert(batch.end.log_id, batch.end.position);
-                self.history.merge_batch(batch);
+                self.history.merge_batch(batch, generation).await;
             }
             cursors.retain(|log_id, _| *log_id == answer.log_id);
             relay_time = match relay_time {
@@ -122,10 +127,6 @@ impl Replication {
                 time => time,
             };
             has_backlog = (is_relay && !answer.is_complete) || (was_relay && has_backlog);
-            // Waiting for the disk keeps a backlog from overflowing the buffer.
-            if !answer.is_complete {
-                self.history.flush().await;
-            }
             drop(relay_guard);
             if answer.is_complete && !is_relay && !has_backlog {
                 sleep(POLL_INTERVAL).await;
@@ -135,7 +136,7 @@ impl Replication {
 
     /// This node's cursors, at the end of each log that needs no relay.
     async fn list_relay_cursors(&self) -> Cursors {
-        let mut cursors = self.history.read_log_cursors().await;
+        let mut cursors = self.history.read_log_cursors().await.cursors;
         let mut follow_times = self.follow_times.lock().unwrap();
         follow_times.retain(|_, time| time.elapsed() < FOLLOW_TIMEOUT);
         let own_id = self.history.get_log_end().log_id;

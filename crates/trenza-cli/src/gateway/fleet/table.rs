@@ -66,23 +66,7 @@ impl Table {
     /// Merges `vehicles`, whose times are `offset_ms` behind this node's clock.
     pub fn merge_vehicles(&mut self, vehicles: Vec<VehicleStatus>, offset_ms: i64) {
         for mut status in vehicles {
-            let times = [
-                &mut status.state_time_ms,
-                &mut status.packet_time_ms,
-                &mut status.update_time_ms,
-            ];
-            let optional_times = [
-                &mut status.report_time_ms,
-                &mut status.feed_time_ms,
-                &mut status.evidence_time_ms,
-                &mut status.interruption_time_ms,
-            ];
-            for time_ms in times
-                .into_iter()
-                .chain(optional_times.into_iter().flatten())
-            {
-                *time_ms = time_ms.saturating_add(offset_ms);
-            }
+            shift_times(&mut status, offset_ms);
             self.merge_status(status);
         }
     }
@@ -196,6 +180,27 @@ impl Table {
         self.rows.retain(|_, (_, status)| is_retained(status));
         self.changes.retain(|_, status| is_retained(status));
         (self.forgotten).retain(|_, time_ms| now_ms.saturating_sub(*time_ms) < RETENTION_MS);
+    }
+}
+
+/// Converts the times of `status` to a clock that is `offset_ms` ahead.
+pub fn shift_times(status: &mut VehicleStatus, offset_ms: i64) {
+    let times = [
+        &mut status.state_time_ms,
+        &mut status.packet_time_ms,
+        &mut status.update_time_ms,
+    ];
+    let optional_times = [
+        &mut status.report_time_ms,
+        &mut status.feed_time_ms,
+        &mut status.evidence_time_ms,
+        &mut status.interruption_time_ms,
+    ];
+    for time_ms in times
+        .into_iter()
+        .chain(optional_times.into_iter().flatten())
+    {
+        *time_ms = time_ms.saturating_add(offset_ms);
     }
 }
 

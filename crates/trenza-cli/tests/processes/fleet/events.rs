@@ -401,3 +401,64 @@ fn events_have_the_gateways_time_whatever_the_vehicles_clock_says() {
         );
     }
 }
+
+#[test]
+fn a_router_with_a_new_name_has_none_of_its_former_events() {
+    const NEW_NAME: &str = "ambulance-002";
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.start().unwrap();
+    let pattern = json!({"type": "agent", "state": "started"});
+    let former = json!({"id": wait_for_event(&testbed.gateways[0], pattern.clone())["id"]});
+    testbed.agents[0].send_signal(Signal::TERM).unwrap();
+    testbed.agents[0]
+        .process
+        .as_mut()
+        .unwrap()
+        .wait_for_exit()
+        .unwrap();
+
+    let issue = format!("issue --role vehicle --name {NEW_NAME}");
+    run_successfully(&mut create_cert_command(&testbed, &issue));
+    let config = std::fs::read_to_string(testbed.agents[0].config_path()).unwrap();
+    let config = ["pem", "key"]
+        .into_iter()
+        .fold(config, |config, extension| {
+            config.replace(
+                &format!("{NAME}.{extension}"),
+                &format!("{NEW_NAME}.{extension}"),
+            )
+        });
+    std::fs::write(testbed.agents[0].config_path(), config).unwrap();
+    testbed.agents[0].start().unwrap();
+    for node in [&testbed.gateways[0], &testbed.agents[0]] {
+        let mut events = Vec::new();
+        wait_until("the start under the new name", || {
+            let output = node
+                .create_command("events")
+                .args([NEW_NAME, "--json"])
+                .output();
+            events = serde_json::from_slice(&output.unwrap().stdout).unwrap_or_default();
+            !select_events(&events, &pattern).is_empty()
+        });
+        assert!(select_events(&events, &former).is_empty(), "{events:#?}");
+    }
+    wait_for_event(&testbed.gateways[0], former);
+    assert_failure(
+        testbed.agents[0].create_command("events").arg(NAME),
+        "this agent is \"ambulance-002\"",
+    );
+}
+
+#[test]
+fn a_vehicle_refills_a_history_that_is_deleted_in_use() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.start().unwrap();
+    let gateway = &testbed.gateways[0];
+    let event = wait_for_event(gateway, json!({"type": "agent", "state": "started"}));
+    // The gateway stores the event, and closes the file.
+    sleep(Duration::from_secs(5));
+    std::fs::write(gateway.state_directory().join("events.db"), []).unwrap();
+    let monitor = testbed.connect(0, Service::Monitor).unwrap();
+    assert_delivery(&monitor.client, &monitor.server);
+    wait_for_event(gateway, json!({"id": event["id"]}));
+}

@@ -56,11 +56,15 @@ impl EventClock {
     }
 
     /// A gateway has read `gateway_time_ms` within `exchange_ms` since boot. This changes the clock
-    /// only as far as that requires, so a delay on the way does not move a correct one.
-    pub fn record_answer(&mut self, exchange_ms: RangeInclusive<i64>, gateway_time_ms: i64) {
+    /// only as far as that requires, so a delay on the way does not move a correct one. Returns the change.
+    pub fn record_answer(&mut self, exchange_ms: RangeInclusive<i64>, gateway_time_ms: i64) -> i64 {
         let time_ms = gateway_time_ms.clamp(0, MAX_TIME_MS.cast_signed());
         let (earliest_ms, latest_ms) = (time_ms - exchange_ms.end(), time_ms - exchange_ms.start());
-        self.boot_start_ms = Some(self.get_boot_start_ms().clamp(earliest_ms, latest_ms));
+        let old_ms = self.get_boot_start_ms();
+        *self
+            .boot_start_ms
+            .insert(old_ms.clamp(earliest_ms, latest_ms))
+            - old_ms
     }
 
     /// Returns new versions of those `events` that no gateway's clock has corrected yet.

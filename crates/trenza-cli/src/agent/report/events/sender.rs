@@ -3,15 +3,15 @@
 //! Invariant: the stream exists only while a regular link answers. A link's answers are overdue before
 //! it fails, so the stream is reset before a backup link would take its bytes.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use tokio::time::sleep;
 use tracing::debug;
 use trenza::{Class, Connection, LinkHealth};
-use trenza_events::Cursors;
-use trenza_wire::control::{Capability, MAX_MESSAGE_LENGTH, Message};
-use trenza_wire::protocol::{ControlStream, Refusal, Request, Stream};
+use trenza_events::{Batch, Cursors};
+use trenza_wire::control::{MAX_MESSAGE_LENGTH, Message};
+use trenza_wire::protocol::{ControlStream, Request, Stream};
 use trenza_wire::status::{Event, LogCursor};
 
 use super::Recorder;
@@ -27,12 +27,16 @@ const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// These keep a message within [`MAX_MESSAGE_LENGTH`], unless its events have long texts.
 const MAX_EVENT_COUNT: usize = 64;
 const MAX_LOG_COUNT: usize = 256;
+/// The most events that a history keeps of one vehicle.
+const MAX_SHIFTED_COUNT: usize = 10_000;
 
 /// What the gateway of one connection has.
 #[derive(Default)]
 struct GatewayState {
+    vehicle: String,
     cursors: Cursors,
-    lacks_capability: bool,
+    /// When to try again the logs that `events.db` has failed to return.
+    retry_time: Option<Instant>,
 }
 
 impl Agent {
@@ -40,9 +44,11 @@ impl Agent {
     pub(in crate::agent::report) async fn send_events(&self, connection: &Connection) {
         let (recorder, mut gateway) = (&self.reporter.recorder, GatewayState::default());
         let mut samples = self.reporter.sample.subscribe();
-        while !gateway.lacks_capability && samples.changed().await.is_ok() {
+        while samples.changed().await.is_ok() {
             let end = recorder.history.get_log_end();
-            if gateway.cursors.get(&end.log_id) >= Some(&end.position)
+            let is_retry_due = (gateway.retry_time).is_some_and(|time| Instant::now() >= time)
+                && recorder.get_store_error().is_none();
+            if (gateway.cursors.get(&end.log_id) >= Some(&end.position) && !is_retry_due)
                 || !has_regular_link(connection)
             {
                 continue;
@@ -61,8 +67,7 @@ impl Agent {
             };
             if let Err(error) = result {
                 debug!(error = format!("{error:#}"), "cannot send events");
-                gateway.lacks_capability |=
-                    matches!(Refusal::find(&error), Some(Refusal::InvalidRequest));
+                gateway = GatewayState::default();
                 sleep(RETRY_INTERVAL).await;
             }
             sleep(SEND_INTERVAL).await;
@@ -93,6 +98,30 @@ fn find_class_name(class: Class) -> ClassName {
         .unwrap_or_default()
 }
 
+/// The events of `vehicle` for one message. An uncorrected event is left out, because its correction follows.
+fn select_events(batch: Batch, vehicle: &str) -> (LogCursor, Vec<Event>) {
+    let (mut events, mut length) = (Vec::new(), 0);
+    for mut record in batch.records {
+        if record.vehicle != vehicle || record.event.notes.boot_time.is_some() {
+            continue;
+        }
+        record.event.sanitize_values(i64::MAX);
+        length += serde_json::to_vec(&record.event).map_or(0, |json| json.len() + 1);
+        events.push(record.event);
+        if length > MAX_MESSAGE_LENGTH * 3 / 4 {
+            let position = record.position;
+            return (
+                LogCursor {
+                    position,
+                    ..batch.end
+                },
+                events,
+            );
+        }
+    }
+    (batch.end, events)
+}
+
 impl Recorder {
     /// Sends what lies beyond the gateway's cursors.
     async fn copy_logs(
@@ -109,78 +138,97 @@ impl Recorder {
         send.set_class(class);
         trenza_wire::protocol::write_message(&mut send, &request).await?;
         let mut control = ControlStream::start(Stream { send, receive }).await?;
-        let Message::Hello { capabilities } = control.receive_message().await? else {
+        let Message::Hello { .. } = control.receive_message().await? else {
             bail!("the control stream has no hello");
         };
-        gateway.lacks_capability = !capabilities.contains(&Capability::Events);
-        ensure!(
-            !gateway.lacks_capability,
-            "the gateway lacks the capability events"
-        );
 
-        let class = find_class_name(class);
+        let (class, vehicle) = (find_class_name(class), self.get_vehicle_name());
         let own_id = self.history.get_log_end().log_id;
-        let mut ends = self.history.read_log_cursors().await;
-        ends.retain(|log_id, _| *log_id != own_id);
-        let log_ids = ends.keys().chain([&own_id]).copied();
+        let cursors = self.query_cursors(&mut control, class, &[own_id]).await?;
+        // A gateway that has lost its events needs every log again.
+        if gateway.vehicle != vehicle || cursors.get(&own_id) < gateway.cursors.get(&own_id) {
+            (gateway.vehicle, gateway.cursors) = (vehicle.clone(), Cursors::new());
+        }
+        gateway.cursors.extend(cursors);
+
+        let generation = self.history.get_generation();
+        let mut logs = self.history.read_log_cursors().await;
+        logs.cursors.remove(&own_id);
+        let log_ids = logs.cursors.keys().copied();
         let new_ids = Vec::from_iter(log_ids.filter(|id| !gateway.cursors.contains_key(id)));
         for log_ids in new_ids.chunks(MAX_LOG_COUNT) {
-            let query = Message::QueryEvents {
-                class,
-                log_ids: log_ids.into(),
-            };
-            let cursors = self.exchange_message(&mut control, &query).await?;
-            gateway
-                .cursors
-                .extend(log_ids.iter().map(|log_id| (*log_id, 0)));
-            gateway.cursors.extend(
-                cursors
-                    .iter()
-                    .map(|cursor| (cursor.log_id, cursor.position)),
-            );
+            (gateway.cursors).extend(self.query_cursors(&mut control, class, log_ids).await?);
         }
-        let own_end = (own_id, self.history.get_log_end().position);
-        for (log_id, end_position) in ends.into_iter().chain([own_end]) {
+        let own_end = Some(self.history.get_log_end()).filter(|end| end.log_id == own_id);
+        let own_end = own_end.map(|end| (end.log_id, end.position));
+        let mut is_complete = logs.is_complete && own_end.is_some();
+        for (log_id, end_position) in logs.cursors.into_iter().chain(own_end) {
             let position = gateway.cursors.entry(log_id).or_default();
-            while *position < end_position {
+            // After one failure, only this process's log can be read, from memory.
+            while *position < end_position && (is_complete || log_id == own_id) {
                 let start = LogCursor {
                     log_id,
                     position: *position,
                 };
-                let (end, events) = self.read_events(start, end_position).await;
-                self.exchange_message(&mut control, &Message::Events { class, end, events })
-                    .await?;
+                let batch =
+                    (self.history).read_log(start, end_position, MAX_EVENT_COUNT, generation);
+                let Ok(batch) = batch.await else {
+                    is_complete = false;
+                    break;
+                };
+                let (end, events) = select_events(batch, &vehicle);
+                let vehicle = Some(vehicle.clone());
+                let message = Message::Events {
+                    class,
+                    end,
+                    events,
+                    vehicle,
+                };
+                self.exchange_message(&mut control, &message).await?;
                 *position = end.position;
+                if log_id == own_id {
+                    *self.sent_end.lock().unwrap() = Some(end);
+                }
             }
         }
+        gateway.retry_time = (!is_complete).then(|| Instant::now() + RETRY_INTERVAL);
         Ok(())
     }
 
-    /// The events of one message. An uncorrected event is left out, because its correction follows.
-    async fn read_events(&self, start: LogCursor, end_position: i64) -> (LogCursor, Vec<Event>) {
-        let batch = self
-            .history
-            .read_log(start, end_position, MAX_EVENT_COUNT)
-            .await;
-        let (mut events, mut length) = (Vec::new(), 0);
-        for mut record in batch.records {
-            if record.event.notes.boot_time.is_some() {
-                continue;
-            }
-            record.event.sanitize_values(i64::MAX);
-            length += serde_json::to_vec(&record.event).map_or(0, |json| json.len() + 1);
-            events.push(record.event);
-            if length > MAX_MESSAGE_LENGTH * 3 / 4 {
-                return (
-                    LogCursor {
-                        position: record.position,
-                        ..start
-                    },
-                    events,
-                );
-            }
-        }
-        (batch.end, events)
+    /// How far the gateway has each of `log_ids`.
+    async fn query_cursors(
+        &self,
+        control: &mut ControlStream,
+        class: ClassName,
+        log_ids: &[i64],
+    ) -> Result<Cursors> {
+        let query = Message::QueryEvents {
+            class,
+            log_ids: log_ids.into(),
+        };
+        let answer = self.exchange_message(control, &query).await?;
+        let mut cursors = Cursors::from_iter(log_ids.iter().map(|log_id| (*log_id, 0)));
+        cursors.extend(answer.iter().map(|cursor| (cursor.log_id, cursor.position)));
+        Ok(cursors)
+    }
+
+    /// Adds `step_ms` to the times of the events that this process has recorded since it last sent any.
+    async fn shift_unsent_events(&self, step_ms: i64) {
+        let (generation, end) = (self.history.get_generation(), self.history.get_log_end());
+        let sent_end = *self.sent_end.lock().unwrap();
+        let start = (sent_end.filter(|sent| sent.log_id == end.log_id))
+            .unwrap_or(LogCursor { position: 0, ..end });
+        let batch = (self.history).read_log(start, end.position, MAX_SHIFTED_COUNT, generation);
+        let Ok(batch) = batch.await else { return };
+        let vehicle = self.get_vehicle_name();
+        let records = batch.records.into_iter();
+        let records =
+            records.filter(|each| each.vehicle == vehicle && each.position <= end.position);
+        let events = records.map(|record| Event {
+            time_ms: record.event.time_ms.saturating_add(step_ms),
+            ..record.event
+        });
+        self.append_events(events.collect()).await;
     }
 
     /// Returns the cursors in the gateway's answer.
@@ -193,7 +241,9 @@ impl Recorder {
         control.send_message(message).await?;
         loop {
             if let Message::EventCursors { cursors, time_ms } = control.receive_message().await? {
-                self.record_gateway_time(request_time_ms, time_ms).await;
+                if let Some(step_ms) = self.record_gateway_time(request_time_ms, time_ms).await {
+                    self.shift_unsent_events(step_ms).await;
+                }
                 return Ok(cursors);
             }
         }
