@@ -19,3 +19,4 @@ pub mod socket;
 pub mod state_file;
 pub mod tcp_info;
 pub mod thread;
+pub mod trusted_path;

@@ -1,13 +1,17 @@
 //! Versioned JSON files in a state directory, whose loss must never stop the traffic.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
+use rustix::fs::{AtFlags, renameat, unlinkat};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
+
+use crate::trusted_path::{OFlags, open_path, open_path_at, read_file};
 
 const VERSION: u32 = 1;
 
@@ -24,7 +28,7 @@ impl StateFile {
     /// Returns the file with its content. An unreadable file is renamed, so that no save replaces it.
     pub fn open<T: Default + DeserializeOwned>(path: PathBuf) -> (Self, T) {
         let read_content = || -> Result<T> {
-            let envelope: Envelope<T> = match fs_err::read(&path) {
+            let envelope: Envelope<T> = match read_file(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(T::default()),
                 bytes => serde_json::from_slice(&bytes?)?,
             };
@@ -34,7 +38,9 @@ impl StateFile {
         };
         let content = read_content().unwrap_or_else(|error| {
             let new_path = path.with_extension(format!("invalid-{:08x}", rand::random::<u32>()));
-            let is_renamed = fs_err::rename(&path, &new_path).is_ok();
+            let is_renamed = (open_parent(&path)).is_ok_and(|parent| {
+                renameat(&parent, get_name(&path), &parent, get_name(&new_path)).is_ok()
+            });
             warn!(?path, ?new_path, is_renamed, %error, "ignoring an unreadable state file");
             T::default()
         });
@@ -43,6 +49,13 @@ impl StateFile {
 
     /// Replaces the content atomically, and logs a failure.
     pub async fn save(&self, content: impl Serialize + Send + 'static) {
+        if let Err(error) = self.try_save(content).await {
+            warn!(%error, "cannot save a state file");
+        }
+    }
+
+    /// Replaces the content atomically and durably, for a caller that acknowledges it.
+    pub async fn try_save(&self, content: impl Serialize + Send + 'static) -> Result<()> {
         let path = Arc::clone(&self.0);
         let write_content = move || -> Result<()> {
             let version = VERSION;
@@ -50,9 +63,7 @@ impl StateFile {
             replace_file(&path.lock().unwrap(), &bytes)?;
             Ok(())
         };
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(write_content).await {
-            warn!(%error, "cannot save a state file");
-        }
+        tokio::task::spawn_blocking(write_content).await?
     }
 }
 
@@ -63,24 +74,60 @@ pub fn replace_file(path: &Path, content: &[u8]) -> io::Result<fs_err::File> {
     replace_file_through(path, &path.with_extension("new"), content)
 }
 
-/// Like [`replace_file`], for a file that several processes write, each with its own `temporary_path`.
+/// Like [`replace_file`], for a file that several processes write, each with its own
+/// `temporary_path` in the same directory.
 pub fn replace_file_through(
     path: &Path,
     temporary_path: &Path,
     content: &[u8],
 ) -> io::Result<fs_err::File> {
-    let mut file = fs_err::File::create(temporary_path)?;
-    (file.write_all(content))
-        .and_then(|()| file.sync_all())
-        .and_then(|()| fs_err::rename(temporary_path, path))
-        .inspect_err(|_| drop(fs_err::remove_file(temporary_path)))?;
-    fs_err::File::open(path.with_file_name("."))?.sync_all()?;
-    Ok(file)
+    let (name, temporary_name) = (get_name(path), get_name(temporary_path));
+    let write_and_rename = || {
+        let parent = open_parent(path)?;
+        let remove_temporary_file = || _ = unlinkat(&parent, temporary_name, AtFlags::empty());
+        // The owner of the directory may have placed a link there.
+        remove_temporary_file();
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL;
+        let mut file = open_path_at(&parent, temporary_name, flags)?;
+        (file.write_all(content))
+            .and_then(|()| file.sync_all())
+            .and_then(|()| Ok(renameat(&parent, temporary_name, &parent, name)?))
+            .inspect_err(|_| remove_temporary_file())?;
+        parent.sync_all().map(|()| file)
+    };
+    match write_and_rename() {
+        Ok(file) => Ok(fs_err::File::from_parts(file, path)),
+        Err(error) => {
+            let message = format!("cannot replace {}: {error}", path.display());
+            Err(io::Error::new(error.kind(), message))
+        }
+    }
+}
+
+fn open_parent(path: &Path) -> io::Result<File> {
+    open_path(&path.with_file_name("."), OFlags::DIRECTORY)
+}
+
+fn get_name(path: &Path) -> &Path {
+    path.file_name().unwrap_or_default().as_ref()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_link_at_the_temporary_name_is_not_followed() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, target] = ["state.json", "target"].map(|name| directory.path().join(name));
+        std::fs::write(&target, "original").unwrap();
+        for create_link in [std::os::unix::fs::symlink, std::fs::hard_link] {
+            create_link(target.clone(), path.with_extension("new")).unwrap();
+            replace_file(&path, b"state").unwrap();
+            assert_eq!(std::fs::read(&path).unwrap(), b"state");
+            assert_eq!(std::fs::read(&target).unwrap(), b"original");
+        }
+    }
 
     #[tokio::test]
     async fn an_unreadable_file_is_kept_under_another_name() {
