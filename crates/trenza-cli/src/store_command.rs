@@ -1,11 +1,14 @@
 //! `trenza store`: the operator's commands for a directory store (docs/uploads.md).
 
-use std::io::{Write, stderr, stdout};
+use std::fs::Metadata;
+use std::io::{ErrorKind, Write, stderr, stdout};
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use tokio::sync::watch;
 use trenza::CredentialSource;
+use trenza_linux::trusted_path::{OFlags, SEARCH_FLAGS, open_path};
 use trenza_upload::{Adoption, StoreClaim, StoreId, ensure_store_support, query_peers};
 
 use crate::config::{Config, ConfigArgument, GatewayConfig, StoreLocation};
@@ -39,16 +42,13 @@ pub async fn run(command: &StoreCommand) -> Result<()> {
         }
         None => bail!("{file}: key upload_store is not set"),
     };
-    let (state_directory, mut addresses) = (&config.state_directory, config.list_peers());
-    let peer_claims = exchange_claims(&config, &mut addresses, None).await?;
-    // The state directory may not exist before the gateway's first start.
-    let owner = (state_directory.metadata().ok())
-        .or_else(|| path.metadata().ok().filter(|store| store.uid() != 0));
+    let owner = find_owner(&config, path)?;
+    let mut addresses = config.list_peers();
     let adoption = Adoption {
         path,
-        state_directory,
-        owner: owner.map_or_else(|| fs_err::metadata(&config.tls.private_key), Ok)?,
-        peer_claims,
+        state_directory: &config.state_directory,
+        owner,
+        peer_claims: exchange_claims(&config, &mut addresses, None).await?,
     };
     let store = match command {
         StoreCommand::Init(_) => adoption.initialize_store(),
@@ -59,6 +59,24 @@ pub async fn run(command: &StoreCommand) -> Result<()> {
     exchange_claims(&config, &mut addresses, Some(&store)).await?;
     let (id, epoch) = (store.id, store.epoch);
     Ok(writeln!(stdout(), "{path} is store {id}, epoch {epoch}")?)
+}
+
+/// Returns the metadata of a file of the gateway's user.
+fn find_owner(config: &GatewayConfig, store_path: &Path) -> Result<Metadata> {
+    let read_metadata = |key: &str, path: &Path, flags| match open_path(path, flags) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        file => (file.and_then(|file| file.metadata()).map(Some))
+            .with_context(|| format!("{key} {}", path.display())),
+    };
+    // The state directory may not exist before the gateway's first start.
+    let state = read_metadata("state_directory", &config.state_directory, SEARCH_FLAGS)?;
+    let store = read_metadata("upload_store", store_path, SEARCH_FLAGS)?;
+    let key_path = &config.tls.private_key;
+    match state.or(store.filter(|store| store.uid() != 0)) {
+        Some(metadata) => Ok(metadata),
+        None => read_metadata("tls.private_key", key_path, OFlags::NONBLOCK)?
+            .with_context(|| format!("tls.private_key {} does not exist", key_path.display())),
+    }
 }
 
 /// Returns the claims of the nodes at `addresses`. Warns of each that does not answer, and removes it.

@@ -23,6 +23,7 @@ use anyhow::{Context, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use tracing::{info, warn};
+use trenza_linux::trusted_path::create_directories;
 use trenza_wire::status::SpoolStatus;
 
 use self::directory::Directory;
@@ -160,7 +161,8 @@ async fn run_spool(settings: &Arc<Settings>, state: &watch::Sender<State>) {
             ensure_spool_support()?;
             // Later, it would race with a program that replaces the directory.
             if !has_opened {
-                fs_err::create_dir_all(&settings.path)?;
+                create_directories(&settings.path)
+                    .with_context(|| format!("cannot create {}", settings.path.display()))?;
             }
             Uploader::open(settings)
         };

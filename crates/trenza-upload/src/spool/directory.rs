@@ -10,6 +10,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
 use rustix::fs::fstatfs;
+use trenza_linux::trusted_path::{OFlags, open_path};
 
 use crate::error::UploadError;
 use crate::mount_table::MountTable;
@@ -75,7 +76,7 @@ impl UpperLayer {
 
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = open_with_flags(path, libc::O_DIRECTORY)?;
+        let file = open_path(path, OFlags::DIRECTORY)?;
         // `is_at` would otherwise take this error for a new mount, at every scan.
         read_mount_id(&file)?;
         let upper_layer = UpperLayer::find(&file);

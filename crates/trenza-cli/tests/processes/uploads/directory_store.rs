@@ -3,6 +3,7 @@
 mod capacity;
 mod faults;
 mod identity;
+mod links;
 mod migration;
 mod peers;
 mod platform;

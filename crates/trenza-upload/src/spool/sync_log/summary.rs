@@ -5,6 +5,7 @@ use std::path::Path;
 
 use fs_err::File;
 use serde::{Deserialize, Serialize};
+use trenza_linux::trusted_path::{OFlags, open_path, read_file};
 
 use crate::spool::power_cycle::PowerCycleId;
 
@@ -30,7 +31,7 @@ pub struct Summary {
 impl Summary {
     /// Returns `None` if no agent has used `spool_directory`.
     pub fn read(state_directory: &Path, spool_directory: &str) -> io::Result<Option<Self>> {
-        let summary: Self = match fs_err::read(state_directory.join(SUMMARY_NAME)) {
+        let summary: Self = match read_file(&state_directory.join(SUMMARY_NAME)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             content => serde_json::from_slice(&content?)?,
         };
@@ -39,7 +40,12 @@ impl Summary {
 
     /// It need not be atomic, since an unreadable file is no evidence for any file.
     pub fn write(&self, state_directory: &Path) -> io::Result<()> {
-        let mut file = File::create(state_directory.join(SUMMARY_NAME))?;
+        let path = state_directory.join(SUMMARY_NAME);
+        let file =
+            open_path(&path, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC).map_err(|error| {
+                io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+            })?;
+        let mut file = File::from_parts(file, path);
         file.write_all(&serde_json::to_vec(self)?)?;
         file.sync_all()?;
         File::open(state_directory)?.sync_all()

@@ -7,19 +7,20 @@
 use std::collections::BTreeSet;
 use std::fs::{File, Metadata};
 use std::io;
-use std::os::unix::fs::{MetadataExt, fchown, lchown};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::geteuid;
+use trenza_linux::trusted_path::create_directories;
 
+use super::METADATA_DIRECTORY;
 use super::hidden_store::{lacks_marked_mount, mark_mount_point, retire_hidden_stores};
 use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
 use super::location::ensure_mounted;
-use super::record::{MARKER_DIRECTORY, StoreRecord, list_markers, normalize_path};
+use super::record::{StoreRecord, list_markers, normalize_path, remove_markers};
 use super::root::find_conflict;
 use super::root_directory::RootDirectory;
-use super::{METADATA_DIRECTORY, ignore_not_found};
 use crate::mount_table::MountTable;
 use crate::store::claim::{StoreClaim, StoreId};
 
@@ -35,7 +36,7 @@ impl Adoption<'_> {
     /// Makes the directory a new store, unless it is the store already.
     pub fn initialize_store(&self) -> Result<StoreId> {
         ensure_mounted(self.path)?;
-        fs_err::create_dir_all(self.path)?;
+        create_directories(self.path).context("cannot create it")?;
         let (root, path) = (RootDirectory::open(self.path)?, normalize_path(self.path)?);
         // Other nodes may continue to use the store at this node's former path.
         let record = Some(self.read_record()).filter(|record| record.path == path);
@@ -81,7 +82,7 @@ impl Adoption<'_> {
             store.ancestors.clear();
             record.conflict = None;
             // The markers would relate the stores again at the next adoption.
-            ignore_not_found(std::fs::remove_dir_all(root.join(MARKER_DIRECTORY)))?;
+            remove_markers(&root)?;
         }
         self.assign_id(&root, &record, store)
     }
@@ -124,7 +125,7 @@ impl Adoption<'_> {
         record: &StoreRecord,
         store: StoreId,
     ) -> Result<StoreId> {
-        let (path, canonical_path) = (normalize_path(self.path)?, fs_err::canonicalize(self.path)?);
+        let (path, canonical_path) = (normalize_path(self.path)?, root.join("").canonicalize()?);
         (root.sync_tree())
             .context("cannot sync its files, which may be damaged: copy them again")?;
         if record.path == path || !store.ancestors.is_empty() {
@@ -132,11 +133,8 @@ impl Adoption<'_> {
         }
         root.create_directories(METADATA_DIRECTORY.as_ref())?;
         root.sync_ancestors()?;
-        for path in [root.join("."), root.join(METADATA_DIRECTORY)] {
-            if self.needs_owner_change(&path.symlink_metadata()?) {
-                lchown(path, Some(self.owner.uid()), Some(self.owner.gid()))?;
-            }
-        }
+        self.change_owner(root.open_subdirectory(METADATA_DIRECTORY)?.get_file())?;
+        self.change_owner(root.get_file())?;
         self.change_owner(&write_id_file(root, &store, WriteMode::Replace)?)?;
         // A gateway that is stopped now must refuse the earlier store at its next start.
         if self.state_directory.try_exists()? {
@@ -148,12 +146,8 @@ impl Adoption<'_> {
         Ok(store)
     }
 
-    fn needs_owner_change(&self, metadata: &Metadata) -> bool {
-        geteuid().is_root() && metadata.uid() == 0 && self.owner.uid() != 0
-    }
-
     fn change_owner(&self, file: &File) -> io::Result<()> {
-        if self.needs_owner_change(&file.metadata()?) {
+        if geteuid().is_root() && file.metadata()?.uid() == 0 && self.owner.uid() != 0 {
             fchown(file, Some(self.owner.uid()), Some(self.owner.gid()))?;
             file.sync_all()?;
         }

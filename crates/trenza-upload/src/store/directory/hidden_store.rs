@@ -3,14 +3,14 @@
 //! Invariant: after an adoption it is retired, or its mount point is marked. A gateway without state
 //! or peers would otherwise use it while the disk is absent.
 
-use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::path::Path;
 
 use anyhow::Result;
-use rustix::fs::{CWD, XattrFlags, getxattr, removexattr, setxattr};
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 use rustix::mount::{OpenTreeFlags, open_tree};
+use trenza_linux::trusted_path::{OFlags, SEARCH_FLAGS, open_path, open_path_at};
 
 use super::id_file::{IdFile, WriteMode, read_id_file, write_id_file};
 use super::record::{StoreRecord, list_markers};
@@ -52,8 +52,8 @@ pub fn mark_mount_point(path: &Path, record: Option<&StoreRecord>) -> Result<()>
 pub fn retire_hidden_stores(path: &Path, store: &StoreId) -> io::Result<()> {
     let retire_below = |ancestor: &Path| -> Result<()> {
         let tree = open_without_submounts(ancestor)?;
-        let tree_path = format!("/proc/thread-self/fd/{}", tree.as_raw_fd());
-        let root = RootDirectory::open(&Path::new(&tree_path).join(path.strip_prefix(ancestor)?))?;
+        let directory = open_path_at(&tree, path.strip_prefix(ancestor)?, OFlags::DIRECTORY)?;
+        let root = RootDirectory::from_file(directory)?;
         let is_predecessor = match read_id_file(&root)? {
             IdFile::Valid(hidden_store) => store.ancestors.contains(&hidden_store.id),
             IdFile::Absent => !list_markers(&root)?.is_disjoint(&store.ancestors),
@@ -68,22 +68,29 @@ pub fn retire_hidden_stores(path: &Path, store: &StoreId) -> io::Result<()> {
         let _ = retire_below(ancestor);
     }
     for (path, name) in list_unmounted_marks(path, &MountTable::read()?) {
-        if removexattr(path, name).is_ok() {
-            File::open(path)?.sync_all()?;
+        if let Ok(directory) = open_path(path, OFlags::DIRECTORY)
+            && fremovexattr(&directory, name).is_ok()
+        {
+            directory.sync_all()?;
         }
     }
     Ok(())
 }
 
 fn write_mark(path: &Path, name: &str) -> io::Result<()> {
-    setxattr(path, name, b"1", XattrFlags::empty())?;
-    File::open(path)?.sync_all()
+    let directory = open_path(path, OFlags::DIRECTORY)?;
+    fsetxattr(&directory, name, b"1", XattrFlags::empty())?;
+    directory.sync_all()
 }
 
 /// A private bind mount without the mounts below it (open_tree(2)).
-fn open_without_submounts(path: &Path) -> rustix::io::Result<OwnedFd> {
+fn open_without_submounts(path: &Path) -> io::Result<OwnedFd> {
     let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC;
-    open_tree(CWD, path, flags)
+    Ok(open_tree(
+        open_path(path, SEARCH_FLAGS)?,
+        "",
+        flags | OpenTreeFlags::AT_EMPTY_PATH,
+    )?)
 }
 
 /// The directory and attribute name of each mark that an unmounted ancestor of `path` may have.

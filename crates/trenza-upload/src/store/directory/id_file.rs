@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{AtFlags, CWD, utimensat};
+use rustix::fs::{AtFlags, CWD, OFlags, utimensat};
 use serde::{Deserialize, Serialize};
 
 use super::root_directory::RootDirectory;
@@ -16,6 +16,7 @@ use super::{CURRENT_TIMESTAMPS, METADATA_DIRECTORY, create_staged_file, ignore_n
 use crate::store::claim::StoreId;
 
 pub const ID_FILE_PATH: &str = ".trenza/store.json";
+const ID_FILE_NAME: &str = "store.json";
 const VERSION: u32 = 1;
 /// Holds 30,000 ancestors.
 const MAX_LENGTH: u64 = 1 << 20;
@@ -66,7 +67,7 @@ pub fn parse_id_file(bytes: &[u8]) -> Option<Content> {
 }
 
 pub fn read_id_file(root: &RootDirectory) -> io::Result<IdFile> {
-    let Some(file) = ignore_not_found(File::open(root.join(ID_FILE_PATH)))? else {
+    let Some(file) = ignore_not_found(root.open_entry(ID_FILE_PATH, OFlags::RDONLY))? else {
         return Ok(IdFile::Absent);
     };
     let (file_id, mut bytes) = (InodeId::new(&file.metadata()?), Vec::new());
@@ -94,7 +95,8 @@ pub enum WriteMode {
 /// Writes the file atomically and durably, and returns it.
 pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> io::Result<File> {
     root.create_directories(METADATA_DIRECTORY.as_ref())?;
-    let mut staged = create_staged_file(&root.join(METADATA_DIRECTORY))?;
+    let directory = root.open_subdirectory(METADATA_DIRECTORY)?;
+    let mut staged = create_staged_file(&directory.join(""))?;
     let file_id = InodeId::new(&staged.as_file().metadata()?);
     let content = Content {
         version: VERSION,
@@ -109,8 +111,8 @@ pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> 
     staged.as_file_mut().write_all(text.as_bytes())?;
     staged.as_file().sync_all()?;
     let result = match mode {
-        WriteMode::Create => staged.persist_noclobber(root.join(ID_FILE_PATH)),
-        _ => staged.persist(root.join(ID_FILE_PATH)),
+        WriteMode::Create => staged.persist_noclobber(directory.join(ID_FILE_NAME)),
+        _ => staged.persist(directory.join(ID_FILE_NAME)),
     };
     let file = match result {
         Err(error) if error.error.kind() == ErrorKind::AlreadyExists => error.file.into_file(),
@@ -122,5 +124,5 @@ pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> 
 /// Keeps the file from a cleanup job that deletes files by their age.
 pub fn renew_id_file_times(root: &RootDirectory) {
     let path = root.join(ID_FILE_PATH);
-    let _ = utimensat(CWD, path, &CURRENT_TIMESTAMPS, AtFlags::empty());
+    let _ = utimensat(CWD, path, &CURRENT_TIMESTAMPS, AtFlags::SYMLINK_NOFOLLOW);
 }

@@ -49,7 +49,13 @@ pub fn ensure_mounted(path: &Path) -> Result<()> {
 /// - a new directory whose parent, unless it is `/`, holds the state directory.
 pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirectory> {
     let (existing_path, missing_path) = split_existing_path(path)?;
-    let (existing_directory, table) = (RootDirectory::open(&existing_path)?, MountTable::read()?);
+    // Root must resolve the configured path itself, with its links.
+    let unresolved_path = std::path::absolute(path)?;
+    let unresolved_path = unresolved_path
+        .ancestors()
+        .nth(missing_path.components().count());
+    let existing_directory = RootDirectory::open(unresolved_path.unwrap_or(path))?;
+    let table = MountTable::read()?;
     let is_file_system_root = table.is_file_system_root(&existing_path);
     let is_store = match missing_path.components().count() {
         0 => is_file_system_root || existing_directory.join(METADATA_DIRECTORY).is_dir(),
@@ -67,7 +73,7 @@ pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirec
     );
     (existing_directory.create_directories(&missing_path))
         .with_context(|| format!("cannot create {}", path.display()))?;
-    let root = RootDirectory::open(&existing_directory.join(missing_path))?;
+    let root = existing_directory.open_subdirectory(missing_path)?;
     // In this order, because another node that begins the store creates its metadata first.
     ensure!(
         !has_vehicle_directory(&root)? || root.join(METADATA_DIRECTORY).is_dir(),

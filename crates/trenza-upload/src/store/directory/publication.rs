@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::{Result, anyhow, ensure};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
 use rustix::io::Errno;
 use sha2::{Digest, Sha256};
 use trenza_linux::file::check_write_errors;
@@ -78,7 +78,9 @@ impl Publisher {
             root,
             upload,
             state,
-            file: File::open(root.join(vehicle)).map_err(classify_error)?,
+            file: root
+                .open_entry(vehicle, OFlags::DIRECTORY)
+                .map_err(classify_error)?,
             open_time,
         })
     }

@@ -9,16 +9,17 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use trenza_linux::state_file::replace_file_through;
+use trenza_linux::trusted_path::{OFlags, open_path, read_file};
 
-use super::ignore_not_found;
 use super::root_directory::{DirectoryId, RootDirectory};
+use super::{METADATA_DIRECTORY, ignore_not_found};
 use crate::error::is_disk_full;
 use crate::store::claim::{StoreClaim, StoreId};
 
 pub const RECORD_NAME: &str = "upload-store";
 /// Releases without an ID file keep an empty directory `<marker>` here for each gateway, and
 /// c840116 also `<marker>.<generation>`.
-pub const MARKER_DIRECTORY: &str = ".trenza/gateways";
+const MARKER_DIRECTORY: &str = ".trenza/gateways";
 
 /// The default is the record of a gateway that has used no store.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -41,7 +42,9 @@ pub struct StoreRecord {
 impl StoreRecord {
     pub fn read(state_directory: &Path) -> Result<Self> {
         let path = state_directory.join(RECORD_NAME);
-        match ignore_not_found(fs_err::read(&path))? {
+        match ignore_not_found(read_file(&path))
+            .with_context(|| format!("cannot read {}", path.display()))?
+        {
             Some(content) => serde_json::from_slice(&content)
                 .with_context(|| format!("{} is invalid", path.display())),
             None => Ok(Self::default()),
@@ -133,9 +136,17 @@ pub fn list_markers(root: &RootDirectory) -> io::Result<BTreeSet<String>> {
     Ok(names)
 }
 
+pub fn remove_markers(root: &RootDirectory) -> io::Result<()> {
+    let name = Path::new(MARKER_DIRECTORY).file_name().unwrap_or_default();
+    let remove = || std::fs::remove_dir_all(root.open_subdirectory(METADATA_DIRECTORY)?.join(name));
+    ignore_not_found(remove()).map(drop)
+}
+
 fn list_marker_entries(root: &RootDirectory) -> io::Result<BTreeSet<String>> {
-    let entries = ignore_not_found(root.join(MARKER_DIRECTORY).read_dir())?;
-    (entries.into_iter().flatten())
+    let Some(directory) = ignore_not_found(root.open_subdirectory(MARKER_DIRECTORY))? else {
+        return Ok(BTreeSet::new());
+    };
+    (directory.join("").read_dir()?)
         .map(|entry| Ok(entry?.file_name().to_string_lossy().into()))
         .collect()
 }
@@ -155,9 +166,7 @@ pub fn normalize_path(path: &Path) -> io::Result<String> {
 
 /// Needs no new block. A power loss can leave the record invalid, which stops uploads but loses no file.
 fn overwrite_record(state_directory: &Path, mut content: Vec<u8>) -> io::Result<File> {
-    let mut file = File::options()
-        .write(true)
-        .open(state_directory.join(RECORD_NAME))?;
+    let mut file = open_path(&state_directory.join(RECORD_NAME), OFlags::WRONLY)?;
     content.resize(content.len().max(file.metadata()?.len() as usize), b' ');
     file.write_all(&content)?;
     file.sync_all().map(|()| file)

@@ -15,14 +15,17 @@ use anyhow::{Result, anyhow, bail, ensure};
 use rustix::fs::{Access, access};
 use rustix::io::Errno;
 use tracing::{debug, info, warn};
+use trenza_linux::trusted_path::SEARCH_FLAGS;
 
 use super::generation::{GENERATION_DIRECTORY, read_generation, write_generation};
 use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
+use super::ignore_not_found;
 use super::location::{ensure_mounted, open_first_store};
 use super::record::{StoreRecord, list_markers, normalize_path};
 use super::root_directory::{MountId, RootDirectory};
 use crate::error::is_disk_full;
 use crate::mount_table::read_unique_mount_id;
+use crate::store::WORK_PREFIX;
 use crate::store::claim::{Conflict, StoreClaim, StoreClaims, StoreId};
 
 /// While the pinned ID stays at the path, the mounts and the claims are checked at most this often.
@@ -209,6 +212,8 @@ impl StoreRoot {
             }
             false => open_first_store(&self.path, &self.state_directory)?,
         };
+        // This fails for root if another user has linked the directory of unfinished uploads elsewhere.
+        ignore_not_found(root.open_entry(WORK_PREFIX, SEARCH_FLAGS))?;
         let path_record = is_recorded_path.then_some(&*record);
         let store = match create_missing_id(&root, path_record) {
             Err(error) if is_disk_full(&error) => {

@@ -3,11 +3,12 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
+use trenza_linux::trusted_path::{OFlags, open_path, open_path_at};
 use walkdir::WalkDir;
 
 use super::id_file::InodeId;
@@ -38,7 +39,24 @@ pub struct RootDirectory {
 
 impl RootDirectory {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::open(path)?;
+        Self::from_file(open_path(path, OFlags::RDONLY)?)
+    }
+
+    pub fn open_subdirectory(&self, relative_path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::from_file(self.open_entry(relative_path, OFlags::DIRECTORY)?)
+    }
+
+    /// Unlike a path from [`Self::join`], this follows no link that could mislead root.
+    pub fn open_entry(&self, relative_path: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
+        let path = Path::new(".").join(relative_path);
+        open_path_at(&self.file, &path, flags | OFlags::NONBLOCK)
+    }
+
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn from_file(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
         let id = DirectoryId {
             file_system_id: rustix::fs::fstatvfs(&file)?.f_fsid,
@@ -66,7 +84,7 @@ impl RootDirectory {
     /// Syncs the directory at `relative_path` and its ancestors, up to the root.
     pub fn sync_directories(&self, relative_path: impl AsRef<Path>) -> io::Result<()> {
         (relative_path.as_ref().ancestors())
-            .try_for_each(|path| File::open(self.join(path))?.sync_all())
+            .try_for_each(|path| self.open_entry(path, OFlags::DIRECTORY)?.sync_all())
     }
 
     /// Creates and syncs the missing directories of `relative_path`. A failure removes them again,
@@ -101,12 +119,15 @@ impl RootDirectory {
         if !is_on_fuse(&self.file)? {
             return Ok(());
         }
-        for entry in WalkDir::new(self.join("")) {
+        let root_path = self.join("");
+        for entry in WalkDir::new(&root_path) {
             let entry = entry?;
             if entry.file_type().is_file() || entry.file_type().is_dir() {
-                let mut options = File::options();
-                let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
-                let file = options.read(true).custom_flags(flags).open(entry.path());
+                let path = entry
+                    .path()
+                    .strip_prefix(&root_path)
+                    .unwrap_or(entry.path());
+                let file = self.open_entry(path, OFlags::NOFOLLOW);
                 ignore_not_found(file)?.map_or(Ok(()), |file| file.sync_all())?;
             }
         }
@@ -118,7 +139,7 @@ impl RootDirectory {
     pub fn sync_ancestors(&self) -> io::Result<()> {
         let device = self.file.metadata()?.dev();
         for path in fs::canonicalize(self.join(""))?.ancestors() {
-            match File::open(path) {
+            match open_path(path, OFlags::DIRECTORY) {
                 Ok(ancestor) if ancestor.metadata()?.dev() != device => break,
                 Ok(ancestor) => ancestor.sync_all()?,
                 Err(error) if error.kind() == ErrorKind::PermissionDenied => {}

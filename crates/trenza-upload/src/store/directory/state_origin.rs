@@ -6,6 +6,7 @@
 use std::path::Path;
 
 use tracing::warn;
+use trenza_linux::trusted_path::{OFlags, open_path};
 
 /// An empty file in a state directory that no release without ID files has used.
 const MARKER_NAME: &str = "requires-store-id";
@@ -15,7 +16,10 @@ const SECRET_NAME: &str = "endpoint-secret";
 /// Call it at each start, before the gateway's endpoint exists. The creation of its secret syncs the marker.
 pub fn record_state_origin(state_directory: &Path) {
     if !state_directory.join(SECRET_NAME).exists()
-        && let Err(error) = fs_err::File::create(state_directory.join(MARKER_NAME))
+        && let Err(error) = open_path(
+            &state_directory.join(MARKER_NAME),
+            OFlags::WRONLY | OFlags::CREATE,
+        )
     {
         warn!(%error, "cannot write {MARKER_NAME} in state_directory");
     }

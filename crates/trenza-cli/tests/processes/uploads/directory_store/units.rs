@@ -115,6 +115,47 @@ fn the_agent_and_the_spool_unit_can_write_only_to_the_spool() {
     }
 }
 
+/// Returns the drop-in for `role` after `script`, which runs with empty `/etc/trenza` and `/var`.
+fn generate_drop_in(namespace_option: &str, role: &str, script: &str) -> String {
+    let script = format!(
+        r#"mount -t tmpfs tmpfs /etc; mount -t tmpfs tmpfs /var; mkdir /etc/trenza; cd /var
+        {script}; "$0" output; cat output/trenza-{role}.service.d/zz-writable-paths.conf"#
+    );
+    let mut command = Command::new("unshare");
+    command.args([namespace_option, "sh", "-ec", &script]);
+    run_successfully(command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator")))
+}
+
+#[test]
+fn each_unit_can_write_to_its_configured_directories() {
+    for role in ["agent", "connector", "gateway"] {
+        for (path, expected_count) in [("/opt/state", 2), (&format!("/var/lib/trenza-{role}"), 1)] {
+            let script = format!(
+                r#"printf 'state_directory = "{path}"\nqlog_directory = "/opt/qlog"' > /etc/trenza/{role}.toml"#
+            );
+            let drop_in = generate_drop_in("-Urm", role, &script);
+            let count = drop_in.matches("ReadWritePaths=\"-/opt/").count();
+            assert_eq!(count, expected_count, "{drop_in}");
+            assert!(!drop_in.contains("/var/lib"), "{drop_in}");
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs root"]
+fn the_generator_follows_no_link_of_another_user_to_a_directory_of_root() {
+    let injection = "home/a\"\nExecStartPre=+/bin/false\n#";
+    for (target, is_followed) in [("home/own", true), ("system", false), (injection, false)] {
+        let script = format!(
+            r#"mkdir -p home system '{target}'; ln -s '/var/{target}' home/spool; chown -hR 1000 home
+            echo 'spool_directory = "/var/home/spool"' > /etc/trenza/agent.toml"#
+        );
+        let drop_in = generate_drop_in("-m", "agent", &script);
+        assert_eq!(drop_in.contains("\"-/var/"), is_followed, "{drop_in}");
+        assert!(!drop_in.contains("ExecStartPre"), "{drop_in}");
+    }
+}
+
 /// Returns what is writable below a read-only `/var` once the gateway's unit has allowed the store
 /// `/var/data/uploads`. `mount_point` has a file system of its own.
 fn list_writable_paths(mount_point: &str) -> String {

@@ -1,0 +1,78 @@
+//! Commands that root runs among symbolic links of the daemon's user.
+
+use std::process::Command;
+
+use toml::toml;
+use trenza_testbed::Testbed;
+
+use super::identity::run_concurrently;
+use super::{create_store_command, run_shell, run_store_command};
+use crate::operations::*;
+
+/// The user 1000 owns `home`, with the gateway's state and store. Root owns `system`.
+fn create_user_testbed(script: &str) -> Testbed {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let config = toml! {
+        state_directory = "home/state"
+        upload_store = "home/data/uploads"
+    };
+    testbed.gateways[0].merge_config(config).unwrap();
+    let script = format!(
+        "set -e; mkdir -p system/gateways/marker home/state home/data/uploads/.trenza
+        echo original > system/passwd; system=$PWD/system; cd home; {script}; chown -hR 1000 ."
+    );
+    run_shell(&testbed, &script);
+    testbed
+}
+
+fn describe_system_directory(testbed: &Testbed) -> String {
+    let mut command = Command::new("find");
+    command.args(["system", "-printf", "%p %U %m %s %C@\n"]);
+    run_successfully(command.current_dir(testbed.directory()))
+}
+
+#[test]
+#[ignore = "needs root"]
+fn store_commands_follow_no_link_of_the_gateways_user() {
+    let paths = [
+        "data",
+        "data/uploads",
+        "data/uploads/.trenza",
+        "data/uploads/.trenza/store.json",
+        "state",
+    ];
+    run_concurrently(paths, |path| {
+        let testbed = create_user_testbed(&format!("rm -rf {path}; ln -s $system {path}"));
+        let description = describe_system_directory(&testbed);
+        for arguments in [&["init"][..], &["adopt"], &["adopt", "--separate"]] {
+            let mut command = create_store_command(&testbed.gateways[0], arguments[0]);
+            assert_failure(command.args(&arguments[1..]), "root does not follow");
+            assert_eq!(describe_system_directory(&testbed), description, "{path}");
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn adopt_follows_a_link_of_root_and_one_to_a_directory_of_its_owner() {
+    let testbed = create_user_testbed("mv data disk; ln -s disk data");
+    run_store_command(&testbed.gateways[0], "adopt");
+    let script = "cp -r home/disk/uploads copy && rm -r home/disk/uploads &&
+        ln -s $PWD/copy home/disk/uploads";
+    run_shell(&testbed, script);
+    run_store_command(&testbed.gateways[0], "adopt");
+    let script = "test $(find copy copy/.trenza/store.json home/state -uid 1000 | wc -l) = 6";
+    run_shell(&testbed, script);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn sync_spool_follows_no_link_of_the_agents_user() {
+    let mut testbed = create_user_testbed("ln -s $system spool");
+    let config = toml! { spool_directory = "home/spool" };
+    testbed.agents[0].merge_config(config).unwrap();
+    let description = describe_system_directory(&testbed);
+    let mut command = testbed.agents[0].create_command("sync-spool");
+    assert_failure(&mut command, "root does not follow");
+    assert_eq!(describe_system_directory(&testbed), description);
+}
