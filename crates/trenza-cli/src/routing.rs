@@ -1,28 +1,29 @@
 //! The tunnel's device and routes on an agent's or a connector's host, and `trenza tunnel`.
 
 mod claim_warnings;
+#[allow(dead_code)]
+mod enrolment;
 mod status;
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Subcommand;
-use trenza::{CredentialFiles, PeerIdentity};
+use tokio::sync::watch;
+use trenza::{CredentialFiles, Credentials, PeerIdentity};
 use trenza_pki::NetworkClaim;
 use trenza_tunnel::host::{self, Host, HostOptions, RoutingPolicy, Uplink};
 use trenza_tunnel::{DeviceQueue, IpNet};
 
 pub use self::claim_warnings::ClaimWarnings;
+#[allow(unused_imports)]
+pub use self::enrolment::connect_for_enrolment;
 pub use self::status::{StartFailure, describe_fault, describe_tunnel};
 use crate::config::{
     AgentConfig, AgentTunnel, AnyConfig, ConfigArgument, ConnectorTunnel, HostPort,
 };
-
-/// How often the agent's certificate is read for a change of its networks.
-const CERTIFICATE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The command line of `tunnel`.
 #[derive(Subcommand)]
@@ -48,18 +49,12 @@ pub fn run(command: &TunnelCommand) -> Result<()> {
     }?)
 }
 
-/// Creates the agent's device, with one queue, and its routes. They follow the certificate's networks.
+/// Creates the agent's device, with one queue, and its routes.
 pub fn start_agent_host(
     config: &AgentConfig,
     tunnel: &AgentTunnel,
 ) -> Result<(Arc<Host>, Vec<DeviceQueue>)> {
-    let (host, queues) = start_host(build_agent_options(config, tunnel), 1, &config.path)?;
-    tokio::spawn(follow_certificate(
-        Arc::downgrade(&host),
-        config.tls.to_credential_files(),
-        config.state_directory.clone(),
-    ));
-    Ok((host, queues))
+    start_host(build_agent_options(config, tunnel), 1, &config.path)
 }
 
 /// Creates the connector's device and its routes. `path` is the configuration file.
@@ -75,7 +70,12 @@ pub fn start_connector_host(
 pub fn follow_agent_config(host: &Host, config: &AgentConfig) {
     host.update_options(|options| {
         if let Some(policy) = &mut options.policy {
-            policy.gateways = parse_gateways(&config.gateways);
+            // The connections to a removed gateway must still be able to end.
+            for gateway in parse_gateways(&config.gateways) {
+                if !policy.gateways.contains(&gateway) {
+                    policy.gateways.push(gateway);
+                }
+            }
             policy.uplinks = list_uplinks(config);
         }
     });
@@ -90,14 +90,13 @@ pub fn build_options(config: &AnyConfig) -> Option<HostOptions> {
     }
 }
 
-/// The networks of the vehicle's own certificate.
+/// The networks of the certificate with which the agent would start.
 pub fn read_networks(files: &CredentialFiles, state_directory: &Path) -> Result<Vec<IpNet>> {
-    let identity = PeerIdentity::new(
-        files
-            .select_renewed_identity(state_directory)
-            .load()?
-            .certificates,
-    );
+    list_networks(&files.load_with_state(state_directory)?)
+}
+
+fn list_networks(credentials: &Credentials) -> Result<Vec<IpNet>> {
+    let identity = PeerIdentity::new(credentials.certificates.clone());
     Ok(NetworkClaim::from_identity(&identity)?.networks().to_vec())
 }
 
@@ -160,14 +159,11 @@ fn parse_gateways(gateways: &[HostPort]) -> Vec<(Option<std::net::IpAddr>, u16)>
     }))
 }
 
-async fn follow_certificate(host: Weak<Host>, files: CredentialFiles, state_directory: PathBuf) {
-    loop {
-        tokio::time::sleep(CERTIFICATE_INTERVAL).await;
-        let (files, directory) = (files.clone(), state_directory.clone());
-        let result = tokio::task::spawn_blocking(move || read_networks(&files, &directory)).await;
-        let Some(host) = host.upgrade() else { return };
-        if let Ok(Ok(networks)) = result {
-            host.update_options(|options| options.local_networks = networks);
-        }
+/// Gives `host` the networks of the certificate that the agent uses, which need not be the one in its files.
+pub async fn follow_certificate(host: Weak<Host>, mut credentials: watch::Receiver<Credentials>) {
+    credentials.mark_changed();
+    while let (Ok(()), Some(host)) = (credentials.changed().await, host.upgrade()) {
+        let networks = list_networks(&credentials.borrow_and_update()).unwrap_or_default();
+        host.update_options(|options| options.local_networks = networks);
     }
 }

@@ -1,16 +1,19 @@
-//! The host's side of a tunnel: its device, routes and routing rules.
+//! The host's side of a tunnel: its device, routes, routing rules and firewall.
 //!
-//! Invariant: a packet for a tunnelled network enters the device or is refused. Only the tunnel's own packets,
-//! those for an attached LAN and the host's own for an uplink's attached network go elsewhere.
-//! The refusing routes and the rules outlive the
-//! process, and whatever another program removes is restored, the device too. No global setting is changed.
+//! Invariant: a packet for a tunnelled network enters the device or is refused. Only the tunnel's own packets, enrolment,
+//! DHCP and those for a LAN go elsewhere. The routes and rules lead packets to the device, and the firewall drops those
+//! that another program diverts. All three outlive the process, and whatever another program removes is restored, the
+//! device too. No global setting is changed.
 
+mod firewall;
 mod kernel;
 mod netlink;
+mod nftables;
 mod plan;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod topology;
 
 use std::convert::Infallible;
 use std::io;
@@ -24,7 +27,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::kernel::{Address, Operation};
+use self::firewall::FirewallRule;
+use self::kernel::{Address, Family, Operation};
 use self::netlink::{Changes, Netlink};
 use self::plan::Plan;
 use crate::device::{DeviceQueue, NameLock, open_queues};
@@ -32,7 +36,14 @@ use crate::device::{DeviceQueue, NameLock, open_queues};
 /// The number of consecutive priorities that a vehicle's rules use.
 pub const RULE_PRIORITY_COUNT: u32 = 5;
 
-/// Settings under `/proc/sys` change without a notification.
+/// The source port of the TCP connections that may bypass a vehicle's tunnel. It is unassigned, needs a privilege,
+/// and lies below the reserved ports from which RPC clients choose.
+pub const ENROLMENT_PORT: u16 = 274;
+
+const DNS_PORT: u16 = 53;
+/// How long the status reports the firewall's last drop.
+const DROP_REPORT_PERIOD: Duration = Duration::from_secs(10);
+/// Settings under `/proc/sys` and the firewall are not watched.
 const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
 /// Limits the work while the host's routes change continually.
 const MIN_PAUSE: Duration = Duration::from_millis(10);
@@ -55,7 +66,8 @@ pub struct HostOptions {
 /// The rules of a host whose outer packets may have a destination in a tunnelled network.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub struct RoutingPolicy {
-    /// The routing table of the tunnel. The tables 1, 2 and 3 million above it are used too.
+    /// The routing table of the tunnel. The tables 1, 2 and 3 million above it are used too. The firewall lets
+    /// packets with this mark pass.
     pub table: u32,
     /// The first of the [`RULE_PRIORITY_COUNT`] priorities. The priority 32,768 above it is used too.
     pub priority: u32,
@@ -63,7 +75,7 @@ pub struct RoutingPolicy {
     pub uplinks: Vec<Uplink>,
     /// The address of each gateway, or `None` if it is looked up, and its UDP port.
     pub gateways: Vec<(Option<IpAddr>, u16)>,
-    /// The user whose name lookups on an uplink bypass the tunnel.
+    /// The user whose outer packets and name lookups on an uplink bypass the tunnel.
     pub user_id: u32,
 }
 
@@ -104,6 +116,9 @@ pub enum HostError {
     /// The kernel accepts each change, but the routes or rules still differ.
     #[error("another program keeps changing the tunnel's routes or rules")]
     Contended,
+    /// Another program's rule takes packets from the tunnel, and the firewall drops them.
+    #[error("{0}")]
+    Diverted(String),
 }
 
 impl HostError {
@@ -203,13 +218,31 @@ impl Host {
 
 /// Makes the remote networks unreachable, as they are after a [`Host`] has ended.
 pub fn block_networks(options: &HostOptions) -> Result<(), HostError> {
-    apply_once(options.clone(), Plan::new)
+    apply_once(options.clone(), |options, state| {
+        Some((
+            Plan::new(options, state),
+            firewall::build_rules(options, state),
+        ))
+    })
 }
 
-/// Removes every route and rule that a [`Host`] has left behind.
+/// Gives the packets that may bypass a stopped tunnel the uplinks' present routes. It changes nothing while a
+/// [`Host`] runs, or if the networks are not blocked.
+pub fn refresh_block(options: &HostOptions) -> Result<(), HostError> {
+    apply_once(options.clone(), |options, state| {
+        plan::is_blocked(options, state).then(|| {
+            (
+                Plan::new(options, state),
+                firewall::build_rules(options, state),
+            )
+        })
+    })
+}
+
+/// Removes every route, rule and firewall rule that a [`Host`] has left behind.
 pub fn unblock_networks(options: &HostOptions) -> Result<(), HostError> {
     let _lock = lock_interface(&options.interface)?;
-    apply_once(options.clone(), |_, _| Plan::default())
+    apply_once(options.clone(), |_, _| Some(Default::default()))
 }
 
 /// The [`HostStatus::warnings`] that a tunnel would have. It needs no privilege.
@@ -225,10 +258,31 @@ pub fn list_warnings(options: &HostOptions) -> Result<Vec<String>, HostError> {
 
 fn collect_warnings(options: &HostOptions, state: &kernel::State) -> Vec<String> {
     [
-        plan::list_overlaps(options, state),
+        topology::list_overlaps(options, state),
         settings::list_problems(options, state),
     ]
     .concat()
+}
+
+/// The client's and the server's port (RFC 2131 section 4.1, RFC 8415 section 7.2).
+fn get_dhcp_ports(family: Family) -> (u16, u16) {
+    match family {
+        Family::Ipv4 => (68, 67),
+        Family::Ipv6 => (546, 547),
+    }
+}
+
+/// Makes the firewall equal to `rules`. Returns its count of dropped packets, or `None` if it was replaced.
+fn update_firewall(interface: &str, rules: &[FirewallRule]) -> Result<Option<u64>, HostError> {
+    match nftables::read_table(interface) {
+        Ok(table) if table.has_rules(rules) => Ok(Some(table.drop_count)),
+        // A kernel without nf_tables has nothing to remove.
+        Err(error) if rules.is_empty() && error.kind() != io::ErrorKind::PermissionDenied => {
+            Ok(None)
+        }
+        _ => (nftables::write_table(interface, rules).map(|()| None))
+            .map_err(|error| HostError::new("install the tunnel's firewall with nf_tables", error)),
+    }
 }
 
 fn create_device(name: &str, queue_count: usize) -> Result<Vec<OwnedFd>, HostError> {
@@ -245,15 +299,21 @@ fn lock_interface(name: &str) -> Result<NameLock, HostError> {
 
 fn apply_once(
     options: HostOptions,
-    build_plan: fn(&HostOptions, &kernel::State) -> Plan,
+    build_plan: impl Send
+    + 'static
+    + Fn(&HostOptions, &kernel::State) -> Option<(Plan, Vec<FirewallRule>)>,
 ) -> Result<(), HostError> {
     run_on_thread(async move |_| {
         let (netlink, mut error) = (Netlink::open()?, HostError::Contended);
         for _ in 0..MAX_PASS_COUNT {
             let state = netlink.read_state().await?;
-            let operations = build_plan(&options, &state).list_operations(&options, &state);
-            if operations.is_empty() {
+            let Some((plan, rules)) = build_plan(&options, &state) else {
                 return Ok(());
+            };
+            let firewall_result = update_firewall(&options.interface, &rules);
+            let operations = plan.list_operations(&options, &state);
+            if operations.is_empty() {
+                return firewall_result.map(drop);
             }
             error = netlink
                 .apply_operations(&operations)
@@ -301,6 +361,10 @@ struct Keeper {
     added_addresses: Vec<Address>,
     /// What the kernel had after the last successful update.
     installed: Plan,
+    installed_firewall: Vec<FirewallRule>,
+    /// The firewall's count of dropped packets, and when that last grew.
+    drop_count: u64,
+    drop_time: Option<Instant>,
 }
 
 impl Keeper {
@@ -318,6 +382,9 @@ impl Keeper {
             device_index: None,
             added_addresses: Vec::new(),
             installed: Plan::default(),
+            installed_firewall: Vec::new(),
+            drop_count: 0,
+            drop_time: None,
         })
     }
 
@@ -343,7 +410,12 @@ impl Keeper {
         let options = self.options.borrow_and_update().clone();
         for _ in 0..MAX_PASS_COUNT {
             let state = self.netlink.read_state().await?;
-            self.set_warnings(collect_warnings(&options, &state));
+            let firewall_result = self.inspect_firewall(&options, &state);
+            let mut warnings = collect_warnings(&options, &state);
+            warnings.extend(self.drop_time.map(|_| {
+                "packets for the tunnel's networks were dropped, because a route, a rule or a bound socket would have sent them unencrypted".into()
+            }));
+            self.set_warnings(warnings);
             let index = state.find_link(&options.interface).map(|link| link.index);
             let is_lost =
                 index.is_none() || self.device_index.is_some_and(|own| Some(own) != index);
@@ -362,7 +434,7 @@ impl Keeper {
             self.track_addresses(&options, &state, &mut operations);
             if operations.is_empty() {
                 self.installed = plan;
-                return device_result;
+                return device_result.and(firewall_result);
             }
             let installed = std::mem::take(&mut self.installed);
             if let Some(operation) = operations
@@ -375,6 +447,27 @@ impl Keeper {
             self.netlink.apply_operations(&operations).await?;
         }
         Err(HostError::Contended)
+    }
+
+    fn inspect_firewall(
+        &mut self,
+        options: &HostOptions,
+        state: &kernel::State,
+    ) -> Result<(), HostError> {
+        let rules = firewall::build_rules(options, state);
+        let drop_count = update_firewall(&options.interface, &rules)?;
+        if drop_count.is_none() && rules == self.installed_firewall {
+            warn!("restoring the firewall that another program has changed");
+            self.record_restoration();
+        }
+        // The count of an earlier process says nothing about the present.
+        if drop_count > Some(self.drop_count) && !self.installed_firewall.is_empty() {
+            self.drop_time = Some(Instant::now());
+        }
+        (self.drop_time).take_if(|time| time.elapsed() > DROP_REPORT_PERIOD);
+        (self.installed_firewall, self.drop_count) = (rules, drop_count.unwrap_or(0));
+        let cause = (self.drop_time).and_then(|_| settings::describe_earlier_rule(options, state));
+        cause.map_or(Ok(()), |text| Err(HostError::Diverted(text)))
     }
 
     /// Records the addresses that `operations` add, and removes those that are no longer local networks.

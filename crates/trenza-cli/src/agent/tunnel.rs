@@ -18,7 +18,7 @@ use self::sessions::Sessions;
 use super::dialer::{Dialer, Dialers};
 use super::forward::FeedSample;
 use crate::config::{AgentConfig, AgentTunnel, ClassName};
-use crate::routing::describe_tunnel;
+use crate::routing::{describe_tunnel, follow_certificate};
 
 pub struct Tunnel {
     pub host: Arc<Host>,
@@ -39,6 +39,10 @@ impl Tunnel {
         let queue = queues.pop().context("the tunnel's device has no queue")?;
         let data_path = Arc::new(VehicleTunnel::start(tunnel.options.clone(), queue));
         tokio::spawn(rtt::follow_links(endpoint.clone(), Arc::clone(&data_path)));
+        tokio::spawn(follow_certificate(
+            Arc::downgrade(&host),
+            endpoint.watch_credentials(),
+        ));
         let running = Self {
             host,
             dialers: Arc::clone(dialers),

@@ -5,6 +5,7 @@ mod changes;
 mod faults;
 mod guide;
 mod isolation;
+mod leaks;
 mod network;
 mod operation;
 mod programs;

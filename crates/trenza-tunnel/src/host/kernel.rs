@@ -46,8 +46,8 @@ pub struct State {
     pub addresses: Vec<Address>,
     /// One route for each next hop.
     pub routes: Vec<Route>,
-    /// The family and the interface index of each default route in `routes`.
-    pub default_routes: BTreeSet<(Family, Option<u32>)>,
+    /// The indexes of the interfaces that have a default route in `routes`.
+    pub default_link_indexes: BTreeSet<u32>,
     /// The rules of the protocol `kernel`.
     pub rules: Vec<Rule>,
     /// The rules of any protocol that can select a route to another host.
@@ -60,6 +60,10 @@ impl State {
             link.name == name || link.alternative_names.iter().any(|other| other == name)
         };
         self.links.iter().find(has_name)
+    }
+
+    pub fn find_link_by_index(&self, index: u32) -> Option<&Link> {
+        self.links.iter().find(|link| link.index == index)
     }
 
     pub fn has_address(&self, ip: IpAddr) -> bool {
@@ -91,6 +95,8 @@ pub struct Route {
     pub metric: u32,
     /// The source address of the host's own packets.
     pub source: Option<IpAddr>,
+    /// The route's MTU, and whether it is locked against path MTU discovery.
+    pub mtu: Option<(u32, bool)>,
     /// systemd-networkd removes other programs' routes and rules, except those of the protocol `kernel`.
     pub has_kernel_protocol: bool,
 }
@@ -102,6 +108,8 @@ pub enum Target {
     /// The router with this address, on the interface with this index.
     NextHop(u32, IpAddr),
     Unreachable,
+    Prohibit,
+    Blackhole,
     /// The lookup continues with the next rule.
     Throw,
 }
@@ -110,8 +118,12 @@ impl Target {
     pub fn get_link_index(self) -> Option<u32> {
         match self {
             Self::Link(index) | Self::NextHop(index, _) => Some(index),
-            Self::Unreachable | Self::Throw => None,
+            _ => None,
         }
+    }
+
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::Unreachable | Self::Prohibit | Self::Blackhole)
     }
 }
 
@@ -121,6 +133,8 @@ pub struct Rule {
     pub priority: u32,
     pub action: Action,
     pub selector: Selector,
+    /// The table of a rule that looks up none. The kernel only stores it, so it can name the rule's owner.
+    pub tag: Option<u32>,
 }
 
 /// A rule that looks up a table other than `local`, or skips other rules.
@@ -142,7 +156,8 @@ pub struct Selector {
     /// The interface to which the socket is bound.
     pub output_interface: Option<String>,
     pub source: Option<IpAddr>,
-    pub is_udp: bool,
+    pub protocol: Option<u8>,
+    pub source_port: Option<u16>,
     pub destination_port: Option<u16>,
     pub user_id: Option<u32>,
 }

@@ -15,8 +15,8 @@ use rtnetlink::packet_route::link::{
     LinkMessage, Prop,
 };
 use rtnetlink::packet_route::route::{
-    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteNextHop, RouteNextHopAttribute,
-    RouteProtocol, RouteScope, RouteType, RouteVia,
+    RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteMetric, RouteMetricLock,
+    RouteNextHop, RouteNextHopAttribute, RouteProtocol, RouteScope, RouteType, RouteVia,
 };
 use rtnetlink::packet_route::rule::{
     RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange, RuleUidRange,
@@ -60,21 +60,15 @@ impl Netlink {
         let routes = read_dump(|| self.0.route().dump().execute(), parse_route)
             .await?
             .concat();
-        let default_routes = (routes
-            .iter()
-            .filter(|route| route.destination.prefix_len() == 0))
-        .map(|route| {
-            (
-                Family::from(&route.destination),
-                route.target.get_link_index(),
-            )
-        })
-        .collect();
+        let default_link_indexes = (routes.iter())
+            .filter(|route| route.destination.prefix_len() == 0)
+            .filter_map(|route| route.target.get_link_index())
+            .collect();
         Ok(State {
             links,
             addresses,
             routes,
-            default_routes,
+            default_link_indexes,
             forwarding_rules: rules.iter().filter_map(parse_forwarding_rule).collect(),
             rules: rules.into_iter().filter_map(parse_rule).collect(),
         })
@@ -127,7 +121,7 @@ impl Netlink {
                     .await
             }
             // Without NLM_F_APPEND, an IPv4 route precedes those with its prefix and metric.
-            Operation::AddRoute(route) if route.target == Target::Throw => {
+            Operation::AddRoute(route) if route.target == Target::Throw || route.metric == 0 => {
                 let request = self.0.route().add(encode_route(route));
                 let flags = NLM_F_REQUEST | NLM_F_ACK | NLM_F_CREATE;
                 request.set_flags(flags).execute().await
@@ -295,12 +289,16 @@ fn parse_route(message: RouteMessage) -> Option<Vec<Route>> {
         _ => None,
     };
     let header = message.header;
+    // A dump includes the path MTUs and redirects that the kernel has learnt.
+    if header.flags.contains(RouteFlags::Cloned) {
+        return None;
+    }
     let mut destination = match parse_family(header.address_family)? {
         Family::Ipv4 => IpAddr::from(Ipv4Addr::UNSPECIFIED),
         Family::Ipv6 => IpAddr::from(Ipv6Addr::UNSPECIFIED),
     };
     let (mut table, mut metric, mut source, mut link_index) = (header.table.into(), 0, None, None);
-    let (mut next_hop, mut hops) = (None, Vec::new());
+    let (mut next_hop, mut hops, mut metrics) = (None, Vec::new(), Vec::new());
     for attribute in message.attributes {
         match attribute {
             RouteAttribute::Table(value) => table = value,
@@ -310,6 +308,7 @@ fn parse_route(message: RouteMessage) -> Option<Vec<Route>> {
             RouteAttribute::PrefSource(address) => source = parse_ip(address),
             RouteAttribute::Gateway(address) => next_hop = Some(parse_ip(address)?),
             RouteAttribute::MultiPath(items) => hops = items,
+            RouteAttribute::Metrics(items) => metrics = items,
             RouteAttribute::Via(RouteVia::Inet6(ip)) => next_hop = Some(ip.into()),
             RouteAttribute::Via(_) => return None,
             _ => {}
@@ -334,16 +333,25 @@ fn parse_route(message: RouteMessage) -> Option<Vec<Route>> {
         RouteType::Unicast if hops.is_empty() => vec![create_target(link_index?, next_hop)],
         RouteType::Unicast => hops.into_iter().filter_map(parse_hop).collect(),
         RouteType::Unreachable => vec![Target::Unreachable],
+        RouteType::Prohibit => vec![Target::Prohibit],
+        RouteType::BlackHole => vec![Target::Blackhole],
         RouteType::Throw => vec![Target::Throw],
         _ => return None,
     };
     let destination = IpNet::new(destination, header.destination_prefix_length).ok()?;
+    let is_locked = (metrics.iter())
+        .any(|each| matches!(each, RouteMetric::Lock(lock) if lock.contains(RouteMetricLock::Mtu)));
+    let mtu = metrics.iter().find_map(|each| match each {
+        RouteMetric::Mtu(mtu) => Some((*mtu, is_locked)),
+        _ => None,
+    });
     let routes = targets.into_iter().map(|target| Route {
         table,
         destination,
         target,
         metric,
         source,
+        mtu,
         has_kernel_protocol: header.protocol == RouteProtocol::Kernel,
     });
     Some(routes.collect())
@@ -376,8 +384,15 @@ fn encode_route(route: &Route) -> RouteMessage {
             RouteType::Unicast
         }
         Target::Unreachable => RouteType::Unreachable,
+        Target::Prohibit => RouteType::Prohibit,
+        Target::Blackhole => RouteType::BlackHole,
         Target::Throw => RouteType::Throw,
     };
+    if let Some((mtu, is_locked)) = route.mtu {
+        let lock = is_locked.then_some(RouteMetric::Lock(RouteMetricLock::Mtu));
+        let metrics = Vec::from_iter(lock.into_iter().chain([RouteMetric::Mtu(mtu)]));
+        message.attributes.push(RouteAttribute::Metrics(metrics));
+    }
     message.attributes.extend([
         RouteAttribute::Table(route.table),
         RouteAttribute::Priority(route.metric),
@@ -430,7 +445,10 @@ fn parse_rule(message: RuleMessage) -> Option<Rule> {
             RuleAttribute::IifName(name) => selector.input_interface = Some(name),
             RuleAttribute::OifName(name) => selector.output_interface = Some(name),
             RuleAttribute::Source(ip) => selector.source = Some(ip),
-            RuleAttribute::IpProtocol(protocol) => selector.is_udp = protocol == IpProtocol::Udp,
+            RuleAttribute::IpProtocol(protocol) => {
+                selector.protocol = u8::try_from(i32::from(protocol)).ok()
+            }
+            RuleAttribute::SourcePortRange(range) => selector.source_port = Some(range.start),
             RuleAttribute::DestinationPortRange(range) => {
                 selector.destination_port = Some(range.start)
             }
@@ -449,6 +467,7 @@ fn parse_rule(message: RuleMessage) -> Option<Rule> {
             _ => return None,
         },
         selector,
+        tag: (table != 0 && message.header.action != RuleAction::ToTable).then_some(table),
     })
 }
 
@@ -469,9 +488,11 @@ fn encode_rule(rule: &Rule) -> RuleMessage {
         selector.input_interface.map(RuleAttribute::IifName),
         selector.output_interface.map(RuleAttribute::OifName),
         selector.source.map(RuleAttribute::Source),
-        selector
-            .is_udp
-            .then_some(RuleAttribute::IpProtocol(IpProtocol::Udp)),
+        rule.tag.map(RuleAttribute::Table),
+        (selector.protocol)
+            .map(|number| RuleAttribute::IpProtocol(IpProtocol::from(i32::from(number)))),
+        (selector.source_port)
+            .map(|port| RuleAttribute::SourcePortRange(RulePortRange::new(port, port))),
         (selector.destination_port)
             .map(|port| RuleAttribute::DestinationPortRange(RulePortRange::new(port, port))),
         (selector.user_id).map(|id| RuleAttribute::UidRange(RuleUidRange::new(id, id))),

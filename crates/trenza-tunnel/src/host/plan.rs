@@ -4,12 +4,14 @@
 //!
 //! | Offset | Packets | Action |
 //! | --- | --- | --- |
-//! | 0 | Outer packets, name lookups on an uplink, and those of a socket bound to an uplink | Skip to offset 4 |
+//! | 0 | Outer packets, name lookups on an uplink, DHCP, enrolment, and those of a socket bound to an uplink | Skip to offset 4 |
 //! | 1, 2 | From the device | The inbound table, or else unreachable |
-//! | 1 | The host's own, from an address that the tunnel carries | The tunnel's table |
-//! | 2 | The host's other ones | The host's table: the tunnel's table and the uplinks' attached networks |
+//! | 2 | From an uplink's IPv4 address | The host's table: the uplinks' attached networks, for ARP's reverse path check |
 //! | 3 | All | The tunnel's table |
 //! | 32,768 | Those of offset 0, after a `throw` route in the main table | The outer table |
+//!
+//! Offsets 0 to 4 are repeated before any earlier rule of another program. The [firewall](super::firewall) decides which
+//! of the packets that get an uplink's route may leave.
 //!
 //! Invariant: only the host's and the outer table have routes to uplinks. The routes to other interfaces are copies,
 //! which the kernel removes with their interface, so no change of the main table forwards tunnelled packets to an uplink.
@@ -25,7 +27,14 @@ use ipnet::IpNet;
 use super::kernel::{
     Action, Address, Family, MAIN_TABLE, Operation, Route, Rule, Selector, State, Target,
 };
-use super::{HostOptions, RULE_PRIORITY_COUNT, RoutingPolicy, Uplink};
+use super::topology::{
+    find_earlier_rule, find_inbound_rule, find_uplink_name, is_covered, is_link_scope,
+    is_uplink_route, list_attached_routes, list_link_scope_networks, list_uplink_addresses,
+};
+use super::{
+    DNS_PORT, ENROLMENT_PORT, HostOptions, RULE_PRIORITY_COUNT, RoutingPolicy, Uplink,
+    get_dhcp_ports,
+};
 
 /// Above the metrics that DHCP clients give attached networks, which win at an equal prefix length.
 const DEVICE_METRIC: u32 = 32_768;
@@ -37,15 +46,6 @@ const HOST_TABLE_OFFSET: u32 = 2_000_000;
 const OUTER_TABLE_OFFSET: u32 = 3_000_000;
 /// Puts a rule after those of the tables `main` and `default`.
 const OUTER_RULE_OFFSET: u32 = 32_768;
-const DNS_PORT: u16 = 53;
-/// Link-local, multicast and broadcast destinations, which a short tunnelled prefix would otherwise capture.
-const LINK_SCOPE_NETWORKS: [&str; 5] = [
-    "169.254.0.0/16",
-    "224.0.0.0/4",
-    "255.255.255.255/32",
-    "fe80::/10",
-    "ff00::/8",
-];
 
 #[derive(Debug, Default)]
 pub struct Plan {
@@ -65,36 +65,37 @@ impl Plan {
             device_index: device.map(|link| link.index),
             ..Self::default()
         };
-        let tables = match &options.policy {
-            Some(policy) => vec![policy.table, compute_table(policy, HOST_TABLE_OFFSET)],
-            None => vec![MAIN_TABLE],
+        let table = (options.policy.as_ref()).map_or(MAIN_TABLE, |policy| policy.table);
+        let create_device_route = |network: IpNet, index, metric| Route {
+            source: select_source(options, state, (&network).into()),
+            ..create_route(table, network, Target::Link(index), metric)
         };
         if let Some(policy) = &options.policy {
             plan.add_local_routes(options, policy, state);
             plan.add_inbound_routes(options, policy, state);
             plan.add_main_routes(options, policy, state);
             for family in BTreeSet::from_iter(options.remote_networks.iter().map(Family::from)) {
-                plan.add_rules(options, policy, state, family);
+                let early_priority = find_earlier_rule(options, state, family)
+                    .and_then(|first| first.min(policy.priority).checked_sub(RULE_PRIORITY_COUNT));
+                for priority in [policy.priority].into_iter().chain(early_priority) {
+                    plan.add_rules(options, policy, state, family, priority);
+                }
             }
+        } else if let Some(device) = device {
+            let (halves, hosts) = split_networks(list_hub_rivals(options, state));
+            let halves = halves.into_iter().map(|half| (half, DEVICE_METRIC));
+            let routes = halves.chain(hosts.iter().map(|host| (*host, get_best_metric(host))));
+            (plan.routes)
+                .extend(routes.map(|(to, metric)| create_device_route(to, device.index, metric)));
         }
         for network in &options.remote_networks {
-            if let Some(device) = device {
-                plan.routes.extend(tables.iter().map(|&table| Route {
-                    source: select_source(options, state, network.into()),
-                    // Routing daemons do not redistribute routes of the protocol `kernel`.
-                    has_kernel_protocol: false,
-                    ..create_route(table, *network, Target::Link(device.index), DEVICE_METRIC)
-                }));
-            }
-            let refuse = |table| {
-                create_route(
-                    table,
-                    *network,
-                    Target::Unreachable,
-                    compute_refusal_metric(options),
-                )
-            };
-            plan.routes.extend(tables.iter().copied().map(refuse));
+            plan.routes.extend(device.map(|device| Route {
+                // Routing daemons do not redistribute routes of the protocol `kernel`.
+                has_kernel_protocol: false,
+                ..create_device_route(*network, device.index, DEVICE_METRIC)
+            }));
+            let metric = compute_refusal_metric(options);
+            (plan.routes).push(create_route(table, *network, Target::Unreachable, metric));
         }
         plan
     }
@@ -125,11 +126,18 @@ impl Plan {
             policy.is_some_and(|policy| {
                 (policy.priority..policy.priority + RULE_PRIORITY_COUNT).contains(&rule.priority)
                     || rule.priority == policy.priority + OUTER_RULE_OFFSET
+                    || rule.tag == Some(policy.table)
+                    || list_tables(policy)
+                        .map(Action::Lookup)
+                        .contains(&rule.action)
             })
         };
         let owns_route = |route: &Route| match route.target {
             Target::Link(index) if Some(index) == self.device_index => {
                 route.metric == DEVICE_METRIC
+                    || route.has_kernel_protocol
+                        && route.table == MAIN_TABLE
+                        && route.metric == get_best_metric(&route.destination)
             }
             Target::Unreachable | Target::Throw if route.metric == refusal_metric => true,
             Target::Throw if route.table == MAIN_TABLE => state.routes.contains(&Route {
@@ -162,23 +170,22 @@ impl Plan {
     /// Keeps the host's own networks out of the tunnel's table, and gives the device each lone local address.
     fn add_local_routes(&mut self, options: &HostOptions, policy: &RoutingPolicy, state: &State) {
         let is_tunnelled = |network: &IpNet| is_covered(&options.remote_networks, network);
-        let host_table = compute_table(policy, HOST_TABLE_OFFSET);
-        let link_scope = LINK_SCOPE_NETWORKS.iter().flat_map(|text| text.parse());
-        for network in link_scope
-            .chain(options.local_networks.iter().copied())
-            .filter(is_tunnelled)
-        {
-            self.routes.extend(
-                [policy.table, host_table]
-                    .map(|table| create_route(table, network, Target::Throw, DEVICE_METRIC - 1)),
-            );
-        }
+        let local_networks = options.local_networks.iter().copied();
+        let networks = list_link_scope_networks().chain(local_networks);
+        self.routes.extend(
+            (networks.filter(is_tunnelled)).map(|network| {
+                create_route(policy.table, network, Target::Throw, DEVICE_METRIC - 1)
+            }),
+        );
         // A copy ends with its interface's address. A `throw` route would then lead to the default route.
-        let mut attached = Vec::from_iter(list_attached_routes(options, state));
-        attached.retain(|route| is_tunnelled(&route.destination));
-        self.copy_routes(attached.clone(), host_table);
-        attached.retain(|route| !is_uplink_route(options, policy, state, route));
-        self.copy_routes(attached, policy.table);
+        let mut routes = Vec::from_iter(list_attached_routes(options, state).filter(|route| {
+            is_tunnelled(&route.destination) && !is_uplink_route(options, policy, state, route)
+        }));
+        let lans = Vec::from_iter(routes.iter().map(|route| route.destination));
+        routes.extend(list_refusals(state).filter(|route| is_covered(&lans, &route.destination)));
+        self.copy_routes(state, routes, policy.table);
+        let routes = list_overlapping_uplinks(options, policy, state);
+        self.copy_routes(state, routes, compute_table(policy, HOST_TABLE_OFFSET));
         for network in &options.local_networks {
             if let Some(link_index) = self.device_index
                 && network.prefix_len() == network.max_prefix_len()
@@ -204,8 +211,9 @@ impl Plan {
                 && !is_link_scope(&route.destination)
                 && !is_uplink_route(options, policy, state, route)
         };
-        let routes = Vec::from_iter(state.routes.iter().filter(is_inbound));
-        self.copy_routes(routes, compute_table(policy, INBOUND_TABLE_OFFSET));
+        let routes = state.routes.iter().filter(is_inbound);
+        let routes = Vec::from_iter(routes.chain(list_refusals(state)));
+        self.copy_routes(state, routes, compute_table(policy, INBOUND_TABLE_OFFSET));
     }
 
     /// Hides every route of the main table that could take a tunnelled packet, and copies it to the outer table.
@@ -228,14 +236,8 @@ impl Plan {
         let (defaults, mut networks): (BTreeSet<_>, BTreeSet<_>) = (options.remote_networks.iter())
             .partition(|network: &&IpNet| network.prefix_len() == 0);
         rivals.extend(defaults);
-        // Longer prefixes win at any metric, and never collide with the route of a DHCP client.
-        let mut hosts = Vec::new();
-        for rival in rivals {
-            match rival.subnets(rival.prefix_len() + 1) {
-                Ok(halves) => networks.extend(halves),
-                Err(_) => hosts.push(rival),
-            }
-        }
+        let (halves, hosts) = split_networks(rivals);
+        networks.extend(halves);
         // A host route needs the best metric. The route with the usual one tells whose it is.
         networks.extend(&hosts);
         routes.retain(|route| {
@@ -243,11 +245,10 @@ impl Plan {
             (state.links.iter()).any(|link| Some(link.index) == index && link.has_carrier)
                 && (networks.iter()).any(|network| route.destination.contains(network))
         });
-        self.copy_routes(routes, compute_table(policy, OUTER_TABLE_OFFSET));
+        self.copy_routes(state, routes, compute_table(policy, OUTER_TABLE_OFFSET));
         let refusal_metric = compute_refusal_metric(options);
         let usual = networks.iter().map(|network| (*network, refusal_metric));
-        // IPv6 reads the metric 0 as 1,024.
-        let best = (hosts.iter()).map(|host| (*host, u32::from(host.addr().is_ipv6())));
+        let best = (hosts.iter()).map(|host| (*host, get_best_metric(host)));
         self.routes.extend(
             (usual.chain(best))
                 .map(|(network, metric)| create_route(MAIN_TABLE, network, Target::Throw, metric)),
@@ -255,81 +256,156 @@ impl Plan {
     }
 
     /// The copies for one destination keep the order of their metrics, and are better than the device's route.
-    fn copy_routes(&mut self, mut routes: Vec<&Route>, table: u32) {
+    fn copy_routes(&mut self, state: &State, mut routes: Vec<&Route>, table: u32) {
         routes.sort_by_key(|route| (route.metric, route.target.get_link_index()));
         let mut route_counts = BTreeMap::new();
         for route in routes {
             let metric = route_counts.entry(route.destination).or_insert(0);
             *metric += 1;
-            self.routes.push(create_route(
-                table,
-                route.destination,
-                route.target,
-                *metric,
-            ));
+            // A next hop that is the host's own address means that the destination is on the link.
+            let target = match route.target {
+                Target::NextHop(index, ip) if state.has_address(ip) => Target::Link(index),
+                target => target,
+            };
+            self.routes.push(Route {
+                mtu: route.mtu,
+                ..create_route(table, route.destination, target, *metric)
+            });
         }
     }
 
+    /// Adds the rules that begin at `priority`, which is the policy's or an earlier one.
     fn add_rules(
         &mut self,
         options: &HostOptions,
         policy: &RoutingPolicy,
         state: &State,
         family: Family,
+        priority: u32,
     ) {
+        let is_early = priority < policy.priority;
         let mut add_rule = |offset, action, selector| {
             let rule = Rule {
                 family,
-                priority: policy.priority + offset,
+                priority: priority + offset,
                 action,
                 selector,
+                tag: (is_early && !matches!(action, Action::Lookup(_))).then_some(policy.table),
             };
             if !self.rules.contains(&rule) {
                 self.rules.push(rule);
             }
         };
+        let lookup_table = |offset| Action::Lookup(compute_table(policy, offset));
         let last_offset = RULE_PRIORITY_COUNT - 1;
         add_rule(last_offset, Action::Nop, Selector::default());
         for selector in list_exemptions(options, policy, state, family) {
-            let action = Action::Lookup(compute_table(policy, OUTER_TABLE_OFFSET));
-            add_rule(OUTER_RULE_OFFSET, action, selector.clone());
-            add_rule(0, Action::Goto(policy.priority + last_offset), selector);
+            if !is_early {
+                add_rule(
+                    OUTER_RULE_OFFSET,
+                    lookup_table(OUTER_TABLE_OFFSET),
+                    selector.clone(),
+                );
+            }
+            add_rule(0, Action::Goto(priority + last_offset), selector);
         }
-        let inbound_table = compute_table(policy, INBOUND_TABLE_OFFSET);
-        for (offset, action) in [(1, Action::Lookup(inbound_table)), (2, Action::Unreachable)] {
-            let input_interface = Some(options.interface.clone());
-            add_rule(
-                offset,
-                action,
-                Selector {
-                    input_interface,
-                    ..Selector::default()
-                },
-            );
-        }
-        let own_packets = Selector {
-            input_interface: Some("lo".into()),
+        let from_device = Selector {
+            input_interface: Some(options.interface.clone()),
             ..Selector::default()
         };
-        // A connection that began in the tunnel stays in it when an uplink joins a network with its peer's address.
-        for ip in list_inner_addresses(options, policy, state, family) {
-            let selector = Selector {
-                source: Some(ip),
-                ..own_packets.clone()
-            };
-            add_rule(1, Action::Lookup(policy.table), selector);
+        // The operator's rule for the packets from the device keeps its precedence.
+        if is_early && find_inbound_rule(options, policy, state, priority).is_some() {
+            add_rule(1, Action::Goto(priority + last_offset), from_device);
+        } else {
+            add_rule(1, lookup_table(INBOUND_TABLE_OFFSET), from_device.clone());
+            add_rule(2, Action::Unreachable, from_device);
         }
-        add_rule(
-            2,
-            Action::Lookup(compute_table(policy, HOST_TABLE_OFFSET)),
-            own_packets,
-        );
-        add_rule(3, Action::Lookup(policy.table), Selector::default());
+        let uplink_routes = list_overlapping_uplinks(options, policy, state);
+        for address in &state.addresses {
+            let has_address = |route: &&Route| {
+                route.target == Target::Link(address.link_index)
+                    && route.destination.contains(&address.ip)
+            };
+            if Family::from(address.ip) == family
+                && uplink_routes.iter().any(has_address)
+                && select_source(options, state, family) != Some(address.ip)
+            {
+                let selector = Selector {
+                    input_interface: Some("lo".into()),
+                    source: Some(address.ip),
+                    ..Selector::default()
+                };
+                add_rule(2, lookup_table(HOST_TABLE_OFFSET), selector);
+            }
+        }
+        add_rule(3, lookup_table(0), Selector::default());
     }
 }
 
-fn is_covered(networks: &[IpNet], network: &IpNet) -> bool {
-    networks.iter().any(|outer| outer.contains(network))
+/// Whether a stopped tunnel has left its refusing routes behind.
+pub fn is_blocked(options: &HostOptions, state: &State) -> bool {
+    let metric = compute_refusal_metric(options);
+    state.find_link(&options.interface).is_none()
+        && state.routes.iter().any(|route| route.metric == metric)
+}
+
+/// The main table's routes that refuse packets.
+fn list_refusals(state: &State) -> impl Iterator<Item = &Route> {
+    (state.routes.iter()).filter(|route| route.table == MAIN_TABLE && route.target.is_refusal())
+}
+
+/// The routes to the uplinks' attached IPv4 networks that overlap a remote network. Under `rp_filter`, the host
+/// answers an ARP request only if it has such a route back to the sender.
+fn list_overlapping_uplinks<'a>(
+    options: &'a HostOptions,
+    policy: &RoutingPolicy,
+    state: &'a State,
+) -> Vec<&'a Route> {
+    Vec::from_iter(list_attached_routes(options, state).filter(|route| {
+        let local = &route.destination;
+        local.addr().is_ipv4()
+            && (options.remote_networks.iter())
+                .any(|remote| remote.contains(local) || local.contains(remote))
+            && is_uplink_route(options, policy, state, route)
+    }))
+}
+
+/// The destinations of the routes on a hub's host that would take its vehicles' packets elsewhere.
+fn list_hub_rivals(options: &HostOptions, state: &State) -> BTreeSet<IpNet> {
+    let attached = Vec::from_iter(list_attached_routes(options, state));
+    let is_rival = |route: &&Route| {
+        let link =
+            (route.target.get_link_index()).and_then(|index| state.find_link_by_index(index));
+        route.table == MAIN_TABLE
+            && link.is_some_and(|link| !link.is_tun)
+            && is_covered(&options.remote_networks, &route.destination)
+            && !is_link_scope(&route.destination)
+            && !attached.contains(route)
+    };
+    (state
+        .routes
+        .iter()
+        .filter(is_rival)
+        .map(|route| route.destination))
+    .collect()
+}
+
+/// The halves of `networks`, and the single addresses among them. Longer prefixes win at any metric, and never
+/// collide with the route of a DHCP client.
+fn split_networks(networks: BTreeSet<IpNet>) -> (BTreeSet<IpNet>, Vec<IpNet>) {
+    let (mut halves, mut hosts) = (BTreeSet::new(), Vec::new());
+    for network in networks {
+        match network.subnets(network.prefix_len() + 1) {
+            Ok(subnets) => halves.extend(subnets),
+            Err(_) => hosts.push(network),
+        }
+    }
+    (halves, hosts)
+}
+
+/// IPv6 reads the metric 0 as 1,024.
+fn get_best_metric(destination: &IpNet) -> u32 {
+    destination.addr().is_ipv6().into()
 }
 
 /// The ID of a further table, which is never one of the kernel's.
@@ -347,43 +423,6 @@ fn list_tables(policy: &RoutingPolicy) -> [u32; 4] {
     .map(|offset| compute_table(policy, offset))
 }
 
-fn is_link_scope(destination: &IpNet) -> bool {
-    let mut networks = LINK_SCOPE_NETWORKS
-        .iter()
-        .flat_map(|text| text.parse::<IpNet>());
-    networks.any(|network| network.contains(destination))
-}
-
-/// Whether `route` leads out of the vehicle: its interface is an uplink's or has a default route in any table.
-/// One interface can also serve the LAN, so the routes inside a local network that only it has are excepted.
-fn is_uplink_route(
-    options: &HostOptions,
-    policy: &RoutingPolicy,
-    state: &State,
-    route: &Route,
-) -> bool {
-    let index = route.target.get_link_index();
-    let is_on_link = |address: &Address| Some(address.link_index) == index;
-    let is_uplink = policy.uplinks.iter().any(|uplink| match uplink {
-        Uplink::Interface(name) => state.find_link(name).map(|link| link.index) == index,
-        Uplink::Address(ip) => (state.addresses.iter())
-            .any(|address| is_on_link(address) && address.ip == ip.to_canonical()),
-    });
-    let has_default_route = state
-        .default_routes
-        .contains(&(Family::from(&route.destination), index));
-    let is_lan = options.local_networks.iter().any(|network| {
-        let mut addresses = state
-            .addresses
-            .iter()
-            .filter(|address| network.contains(&address.ip));
-        network.contains(&route.destination)
-            && addresses.next().is_some_and(is_on_link)
-            && addresses.all(is_on_link)
-    });
-    (is_uplink || has_default_route) && !is_lan
-}
-
 /// The packets that bypass the tunnel. They are selected without a firewall mark, so the check of `rp_filter`
 /// gives each reply the same route.
 fn list_exemptions(
@@ -392,13 +431,24 @@ fn list_exemptions(
     state: &State,
     family: Family,
 ) -> Vec<Selector> {
-    let mut selectors = Vec::new();
+    let (tcp, udp) = (libc::IPPROTO_TCP as u8, libc::IPPROTO_UDP as u8);
+    let (client_port, server_port) = get_dhcp_ports(family);
+    let own_ports = [
+        (udp, client_port, Some(server_port)),
+        (tcp, ENROLMENT_PORT, None),
+    ];
+    let mut selectors = Vec::from(
+        own_ports.map(|(protocol, port, destination_port)| Selector {
+            input_interface: Some("lo".into()),
+            protocol: Some(protocol),
+            source_port: Some(port),
+            destination_port,
+            ..Selector::default()
+        }),
+    );
     for uplink in &policy.uplinks {
         if let Uplink::Interface(name) = uplink
-            && let Some(name) = state
-                .find_link(name)
-                .map(|link| link.name.clone())
-                .or_else(|| accept_short_name(name))
+            && let Some(name) = find_uplink_name(state, name)
         {
             selectors.push(Selector {
                 output_interface: Some(name),
@@ -419,7 +469,7 @@ fn list_exemptions(
         };
         for (_, port) in &policy.gateways {
             selectors.push(Selector {
-                is_udp: true,
+                protocol: Some(udp),
                 ..create_selector(*port)
             });
         }
@@ -437,34 +487,11 @@ fn list_exemptions(
     selectors
 }
 
-/// `name`, if it fits `IFNAMSIZ`. A rule can name such an interface before it exists.
-fn accept_short_name(name: &str) -> Option<String> {
-    (name.len() < 16).then(|| name.to_owned())
-}
-
-fn list_uplink_addresses(policy: &RoutingPolicy, state: &State) -> Vec<IpAddr> {
-    let mut ips = Vec::new();
-    for uplink in &policy.uplinks {
-        match uplink {
-            Uplink::Address(ip) => ips.push(ip.to_canonical()),
-            Uplink::Interface(name) => {
-                let index = state.find_link(name).map(|link| link.index);
-                let addresses = state
-                    .addresses
-                    .iter()
-                    .filter(|address| Some(address.link_index) == index);
-                ips.extend(addresses.map(|address| address.ip));
-            }
-        }
-    }
-    ips
-}
-
 /// The source of the host's own packets: an address in the local networks, or else one that is no uplink's,
-/// which address translation may map to them.
+/// which address translation may map to them. That is one to one, so a LAN of their size is the likeliest.
 fn select_source(options: &HostOptions, state: &State, family: Family) -> Option<IpAddr> {
     let ips = state.addresses.iter().map(|address| address.ip);
-    let mut ips = ips.filter(|ip| Family::from(*ip) == family);
+    let ips = ips.filter(|ip| Family::from(*ip) == family);
     let is_local = |ip: &IpAddr| {
         options
             .local_networks
@@ -473,82 +500,15 @@ fn select_source(options: &HostOptions, state: &State, family: Family) -> Option
     };
     ips.clone().find(is_local).or_else(|| {
         let uplink_addresses = list_uplink_addresses(options.policy.as_ref()?, state);
-        ips.find(|ip| !uplink_addresses.contains(ip))
-    })
-}
-
-/// The host's addresses from which its own packets enter the tunnel.
-fn list_inner_addresses(
-    options: &HostOptions,
-    policy: &RoutingPolicy,
-    state: &State,
-    family: Family,
-) -> Vec<IpAddr> {
-    let source = select_source(options, state, family);
-    let is_inner = |address: &&Address| {
-        let (network, target) = (IpNet::from(address.ip), Target::Link(address.link_index));
-        let route = create_route(MAIN_TABLE, network, target, 0);
-        Family::from(address.ip) == family
-            && (source == Some(address.ip) || is_covered(&options.local_networks, &network))
-            && (state.find_link(&options.interface).map(|link| link.index)
-                == Some(address.link_index)
-                || !is_uplink_route(options, policy, state, &route))
-    };
-    Vec::from_iter(
-        state
-            .addresses
-            .iter()
-            .filter(is_inner)
-            .map(|address| address.ip),
-    )
-}
-
-/// The main table's routes to the networks of the host's own addresses. Routes that a DHCP server adds to other
-/// networks are not among them.
-fn list_attached_routes<'a>(
-    options: &'a HostOptions,
-    state: &'a State,
-) -> impl Iterator<Item = &'a Route> {
-    state.routes.iter().filter(move |route| {
-        let Target::Link(index) = route.target else {
-            return false;
-        };
-        let is_inside = |address: &Address| {
-            address.link_index == index && route.destination.contains(&address.ip)
-        };
-        route.table == MAIN_TABLE
-            && route.destination.prefix_len() > 0
-            && (state.links.iter()).any(|link| {
-                link.index == index && link.has_carrier && link.name != options.interface
+        let is_translatable = |ip: &IpAddr| {
+            list_attached_routes(options, state).any(|Route { destination, .. }| {
+                let has_size = |local: &IpNet| local.netmask() == destination.netmask();
+                destination.contains(ip) && options.local_networks.iter().any(has_size)
             })
-            && state.addresses.iter().any(is_inside)
+        };
+        let mut ips = ips.filter(|ip| !uplink_addresses.contains(ip));
+        ips.clone().find(is_translatable).or_else(|| ips.next())
     })
-}
-
-/// Describes each attached network that has addresses of a remote network.
-pub fn list_overlaps(options: &HostOptions, state: &State) -> Vec<String> {
-    let mut overlaps = Vec::new();
-    for route in list_attached_routes(options, state) {
-        let link = state
-            .links
-            .iter()
-            .find(|link| Target::Link(link.index) == route.target);
-        let (local, name) = (route.destination, link.map_or("", |link| &link.name));
-        let is_uplink = (options.policy.as_ref())
-            .is_some_and(|policy| is_uplink_route(options, policy, state, route));
-        for remote in &options.remote_networks {
-            let effect = match (remote.contains(&local), local.contains(remote)) {
-                (true, _) if is_uplink => format!("this host's own packets for {local} stay local"),
-                (true, _) => format!("packets for {local} stay local"),
-                (false, true) => format!("packets for {remote} enter the tunnel"),
-                (false, false) => continue,
-            };
-            overlaps.push(format!(
-                "the tunnelled network {remote} overlaps {local} on interface {name:?}; {effect}"
-            ));
-        }
-    }
-    overlaps
 }
 
 /// Worse than any other route's, and specific to the interface, so that each tunnel on a host knows its own.
@@ -566,6 +526,7 @@ fn create_route(table: u32, destination: IpNet, target: Target, metric: u32) -> 
         target,
         metric,
         source: None,
+        mtu: None,
         has_kernel_protocol: true,
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ipnet::IpNet;
 
 use super::kernel::{Family, State};
+use super::topology::find_earlier_rule;
 use super::{HostOptions, RULE_PRIORITY_COUNT};
 
 pub fn list_problems(options: &HostOptions, state: &State) -> Vec<String> {
@@ -42,28 +43,24 @@ pub fn list_problems(options: &HostOptions, state: &State) -> Vec<String> {
             ));
         }
     }
-    problems.extend(find_earlier_rules(options, state));
+    if options.policy.is_some() {
+        problems.extend(describe_earlier_rule(options, state));
+    }
     problems
 }
 
-/// Describes other programs' rules that can route a packet for a remote network before the tunnel's rules do.
-fn find_earlier_rules(options: &HostOptions, state: &State) -> Option<String> {
-    let first_priority = options.policy.as_ref()?.priority;
-    let rules = state.forwarding_rules.iter().filter(|rule| {
-        let is_own = rule.has_kernel_protocol && rule.priority >= first_priority;
-        let may_match = |remote: &IpNet| {
-            Family::from(remote) == rule.family
-                && (rule.destination)
-                    .is_none_or(|network| network.contains(remote) || remote.contains(&network))
-        };
-        rule.priority < first_priority + RULE_PRIORITY_COUNT - 1
-            && !is_own
-            && rule.input_interface.as_ref() != Some(&options.interface)
-            && options.remote_networks.iter().any(may_match)
-    });
-    let priority = rules.map(|rule| rule.priority).min()?;
+/// Describes another program's rule that the tunnel cannot precede. A hub has no rules to precede it with.
+pub fn describe_earlier_rule(options: &HostOptions, state: &State) -> Option<String> {
+    let families = options.remote_networks.iter().map(Family::from);
+    let priority = (families.filter_map(|family| find_earlier_rule(options, state, family)))
+        .min()
+        .filter(|priority| options.policy.is_none() || *priority < RULE_PRIORITY_COUNT)?;
+    let remedy = match options.policy {
+        Some(_) => format!("give that rule a priority of at least {RULE_PRIORITY_COUNT}"),
+        None => "exclude tunnel.vehicle_networks from that rule".into(),
+    };
     Some(format!(
-        "another program's routing rule with priority {priority} precedes the tunnel's, so what it routes bypasses the tunnel unencrypted; give tunnel.rule_priority a value at least {RULE_PRIORITY_COUNT} below that rule's"
+        "another program's routing rule with priority {priority} precedes the tunnel, so the packets that it diverts are dropped; {remedy}"
     ))
 }
 

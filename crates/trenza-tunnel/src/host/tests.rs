@@ -154,7 +154,9 @@ mod namespaces {
             ),
             ("10.64.0.18", "dev lan0"),
             ("fd00:64::2", "dev lan0"),
-            ("100.64.0.1", "dev wwan0"),
+            ("100.64.0.1", "dev trenza0"),
+            ("100.64.0.1 from 100.64.0.2", "dev wwan0"),
+            ("100.64.0.1 ipproto udp sport 68 dport 67", "dev wwan0"),
             ("10.64.0.18 from 192.0.2.7 iif trenza0", "dev lan0"),
         ] {
             expect_route(&router, query, expected);
@@ -170,7 +172,7 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    fn an_attached_network_stays_local_only_while_it_is_attached() {
+    fn an_uplinks_network_has_a_route_only_from_its_own_address() {
         let router = create_router();
         let host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
         let query = format!("10.20.0.5 {FROM_LAN}");
@@ -178,10 +180,12 @@ mod namespaces {
         router
             .run_script("ip route add 10.20.0.0/25 dev wwan0; ip address add 10.0.0.2/8 dev wwan1");
         router.run_script("ip address add 10.20.0.130/25 dev wwan1");
-        expect_route(&router, "10.20.0.131", "dev wwan1");
+        expect_route(&router, "10.20.0.131 from 10.20.0.130", "dev wwan1");
+        expect_route(&router, "10.20.0.131", "dev trenza0");
         expect_route(&router, &query, "dev trenza0");
         router.run_script("ip route del 10.20.0.0/25; ip address add 10.20.0.2/24 dev wwan1");
-        expect_route(&router, "10.20.0.5", "dev wwan1");
+        expect_route(&router, "10.20.0.5 from 10.20.0.2", "dev wwan1");
+        expect_route(&router, "10.20.0.5", "dev trenza0");
         expect_route(&router, &query, "dev trenza0");
         let warnings = host.get_status().warnings;
         let expected = "10.20.0.0/24 overlaps 10.20.0.0/24 on interface \"wwan1\"";
@@ -296,7 +300,7 @@ mod namespaces {
         const FLUSH_RULES: &str = "for family in -4 -6; do
             ip $family rule flush; ip $family rule add priority 32766 table main; done";
         const FLUSH_TABLES: &str = "for family in -4 -6; do
-            ip $family route flush table 7470; ip $family route flush table 2007470; done";
+            ip $family route flush table 7470; done; ip route flush table 2007470";
         for (routes, script) in [
             (["0.0.0.0/0", "::/0"], FLUSH_RULES),
             (["0.0.0.0/0", "::/0"], FLUSH_TABLES),
@@ -372,7 +376,8 @@ mod namespaces {
             "ip address add 10.20.0.2/24 dev wwan0; ip address add fd00:20::2/64 dev wwan0 nodad",
         );
         for (destination, source) in [("10.20.0.5", "10.64.0.17"), ("fd00:20::5", "fd00:64::1")] {
-            expect_route(&router, destination, "dev wwan0");
+            expect_route(&router, "10.20.0.5 from 10.20.0.2", "dev wwan0");
+            expect_route(&router, destination, "dev trenza0");
             expect_route(
                 &router,
                 &format!("{destination} from {source}"),
@@ -506,26 +511,126 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    fn an_earlier_rule_that_bypasses_the_tunnel_is_named() {
+    fn the_rules_precede_each_earlier_rule_of_another_program() {
         let router = create_router();
         // Multi-WAN managers select the LAN's uplink with such rules.
         router.run_script("ip rule add priority 1000 iif lan0 table 101");
+        let (initial, options) = (dump_tables(&router), create_options(&["0.0.0.0/0"], None));
+        let host = start_host(&router, &options);
+        let installed = dump_tables(&router);
+        let inbound = "10.64.0.18 from 10.20.0.5 iif trenza0";
+        for selector in ["from 10.64.0.16/28", "from all", "to 10.20.0.5"] {
+            router.run_script(&format!("ip rule add {selector} table 101"));
+            expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev trenza0");
+            expect_route(&router, "10.20.0.5", "dev trenza0");
+            expect_route(&router, inbound, "dev lan0");
+            expect_route(
+                &router,
+                "192.0.2.1 from 100.64.1.2 ipproto udp dport 4433",
+                "via 100.64.1.1",
+            );
+        }
+        router.run_script("for _ in 1 2 3; do ip rule del table 101; done");
+        let sort_lines =
+            |text: &str| std::collections::BTreeSet::from_iter(text.lines().map(str::to_owned));
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while sort_lines(&dump_tables(&router)) != sort_lines(&installed) {
+            assert!(Instant::now() < deadline, "{}", dump_tables(&router));
+        }
+        // The operator's rule for the packets from the device still applies.
+        router.run_script("ip rule add priority 2000 iif trenza0 table 101");
+        expect_route(&router, inbound, "dev wwan1");
+        router.run_script("ip rule del priority 2000");
+        drop(host);
+        router.enter(|| unblock_networks(&options)).unwrap();
+        assert_eq!(dump_tables(&router), initial);
+        assert_eq!(run_script(&router, "nft list tables"), "");
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn packets_from_the_tunnel_obey_refusing_routes_and_a_routes_mtu() {
+        let router = create_router();
+        let _host = start_host(
+            &router,
+            &create_options(&["10.20.0.0/24", "fd00:20::/64"], None),
+        );
+        for (device, source) in [("10.64.0.18", "10.20.0.5"), ("fd00:64::2", "fd00:20::5")] {
+            let query = format!("{device} from {source} iif trenza0");
+            for (route, expected) in [
+                (format!("prohibit {device}"), "Permission denied"),
+                (format!("blackhole {device}"), "Invalid argument"),
+                (format!("unreachable {device}"), REFUSED),
+                (format!("{device} dev lan0 mtu lock 1300"), "mtu lock 1300"),
+                (format!("{device} dev lan0 mtu 1400"), "mtu 1400"),
+            ] {
+                router.run_script(&format!("ip route replace {route}"));
+                expect_route(&router, &query, expected);
+            }
+        }
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn a_route_via_the_hosts_own_address_leads_to_its_link() {
+        let router = create_router();
+        router.run_script(
+            "ip route add 192.168.7.0/24 via 10.64.0.17; ip route replace default via 100.64.0.2 metric 1",
+        );
         let host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
-        expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev wwan1");
-        assert_ne!(
-            host.get_status(),
-            HostStatus::default(),
-            "no warning names the rule"
+        assert_eq!(host.get_status(), HostStatus::default());
+        expect_route(
+            &router,
+            "192.168.7.1 from 10.20.0.5 iif trenza0",
+            "dev lan0",
         );
     }
 
     #[test]
     #[ignore = "needs root"]
-    fn only_rules_that_can_bypass_the_tunnel_are_named() {
+    fn a_translating_router_sends_from_the_lan_that_has_its_networks_size() {
         let router = create_router();
         router.run_script(
-            "ip rule add priority 10 to 10.21.0.0/24 table 101; ip rule add priority 11 iif trenza0 table 102
-            ip rule add priority 12 fwmark 1 unreachable; ip -6 rule add priority 13 table 101
+            "ip address flush dev lan0; ip address add 172.17.0.1/16 dev wwan0-peer
+            ip address add 192.168.1.1/28 dev lan0",
+        );
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        expect_route(&router, "10.20.0.5", "src 192.168.1.1");
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn no_better_route_takes_packets_from_a_hub() {
+        let router = create_router();
+        let options = HostOptions {
+            policy: None,
+            ..create_options(&["10.128.0.0/10", "fd00:65::/32"], None)
+        };
+        let host = start_host(&router, &options);
+        router.run_script(
+            "for prefix in 10.128.0.0/10 10.129.0.0/16 10.130.0.1; do ip route add $prefix via 100.64.0.1; done
+            for prefix in fd00:65::/32 fd00:65:1::/48 fd00:65:2::1; do ip route add $prefix via 2001:db8::1; done",
+        );
+        for address in [
+            "10.128.0.1",
+            "10.129.0.1",
+            "10.130.0.1",
+            "fd00:65::1",
+            "fd00:65:1::1",
+            "fd00:65:2::1",
+        ] {
+            expect_route(&router, address, "dev trenza0");
+        }
+        assert_eq!(host.get_status().error, None);
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn only_rules_that_the_tunnel_cannot_precede_are_named() {
+        let router = create_router();
+        router.run_script(
+            "ip rule add priority 1 to 10.21.0.0/24 table 101; ip rule add priority 2 iif trenza0 table 102
+            ip rule add priority 3 fwmark 1 unreachable; ip -6 rule add priority 4 table 101
             ip rule add priority 1001 iif lan0 table 101",
         );
         let mut options = create_options(&["10.20.0.0/24"], None);
@@ -533,9 +638,9 @@ mod namespaces {
         let host = start_host(&router, &options);
         expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev trenza0");
         assert_eq!(host.get_status(), HostStatus::default());
-        router.run_script("ip rule add priority 20 not to 10.21.0.0/24 table 101");
+        router.run_script("ip rule add priority 4 not to 10.21.0.0/24 table 101");
         let warnings = router.enter(|| list_warnings(&options)).unwrap();
-        assert!(warnings.concat().contains("priority 20 "), "{warnings:?}");
+        assert!(warnings.concat().contains("priority 4 "), "{warnings:?}");
     }
 
     #[test]

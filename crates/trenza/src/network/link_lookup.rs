@@ -62,6 +62,17 @@ pub(super) async fn resolve_on_links(
     Some(())
 }
 
+impl LinkSource {
+    /// The addresses of `name`, which is `host:port`, from the system's name servers as this link reaches them.
+    /// For `trenza enroll`, which has no endpoint.
+    #[doc(hidden)]
+    pub async fn resolve_host(&self, name: &str) -> Vec<SocketAddr> {
+        let mut addresses = Vec::new();
+        resolve_on_links(name, &[self], |answer| addresses.extend(answer)).await;
+        addresses
+    }
+}
+
 /// The names that `host` may stand for, in the order of resolv.conf(5).
 fn list_query_names(host: &str, config: &resolv_conf::Config) -> Vec<String> {
     let domains = (config.get_last_search_or_domain()).filter(|_| !host.ends_with('.'));

@@ -97,7 +97,9 @@ fn check_routes_under_strict_rp_filter(tunnel: Table) {
         });
         RecordStream::connect(&vehicle.device, &network.backend, BACKEND_IPV6, 2575);
         RecordStream::connect(&vehicle.router, &network.backend, BACKEND, 2575);
-        assert!(vehicle.device.can_ping("10.64.0.17") && vehicle.router.can_ping("100.64.1.1"));
+        assert!(vehicle.device.can_ping("10.64.0.17"));
+        // An uplink's network is no exception to `routes`.
+        assert!(!vehicle.router.can_ping("100.64.1.1"));
         assert!(
             get_tunnel_status(&vehicle.agent)["warnings"]
                 .to_string()
@@ -140,7 +142,13 @@ fn check_flushes(tunnel: Table) {
         ),
         (&vehicle.router, &vehicle.agent, "ip route flush table 7470"),
         (&vehicle.router, &vehicle.agent, "ip link set trenza0 down"),
+        (
+            &vehicle.router,
+            &vehicle.agent,
+            "nft flush table inet trenza-filter-trenza0",
+        ),
         (&hub.host, &hub.connector, "ip route flush dev trenza0"),
+        (&hub.host, &hub.connector, "nft flush ruleset"),
     ] {
         let count = get_tunnel_count(node, "/restore_count");
         host.run(script);
@@ -217,4 +225,22 @@ fn a_deleted_device_is_created_again() {
         }
     }
     network.assert_no_leaks();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_learnt_path_mtu_is_no_route_of_the_tunnel() {
+    let network = Network::start_small(Table::new());
+    let vehicle = &network.vehicles[0];
+    network.hubs[0].host.run("ip link set eth0 mtu 1280");
+    wait_until("the path MTU", || {
+        vehicle.router.can_ping(&format!("-s 1400 {BACKEND_IPV6}"));
+        (vehicle.router.run(&format!("ip route get {BACKEND_IPV6}"))).contains("mtu 1280")
+    });
+    // The restoration needs a complete inspection.
+    vehicle.router.run("ip route flush table 7470");
+    wait_until("the restoration", || {
+        let status = get_tunnel_status(&vehicle.agent);
+        status["restore_count"] != 0 && status["up"] == true
+    });
 }
