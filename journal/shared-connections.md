@@ -30,7 +30,7 @@ The lab's schedules with many flows run on the library, with a connection for ea
 | One connection for all classes below `realtime`, whatever their links | Not built. The endpoint moves a connection by its default class, so a class with other links would follow the wrong gateway |
 | Trying the gateways in turn after any refusal | A session request is refused without any traffic, so the turns would never end. Only a refused connection starts a turn |
 | Probing every gateway that has refused | Each probe of a direct service is a connection to it. Only the primary is probed |
-| Moving a connection whose other forwards have no direct traffic | Not built. The endpoint reports such a move like a drain, which would change the source ports of direct UDP flows |
+| Moving a connection whose other forwards have no direct traffic | Not built then, because the endpoint reported such a move like a drain. [Every connection now moves](placement-of-new-streams.md) |
 
 ## Credit for each service
 

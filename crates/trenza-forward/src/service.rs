@@ -1,5 +1,7 @@
 //! The end of the tunnel that holds the sockets to services: a gateway, or a connector.
 
+mod availability;
+mod capacity;
 mod config;
 mod delay_notices;
 mod health;
@@ -21,16 +23,19 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex, RwLock};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
 use futures_util::future::OptionFuture;
+use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 use trenza_linux::descriptors::check_descriptor;
 use trenza_wire::protocol::Refusal;
 use trenza_wire::status::ServiceStatus;
 use trenza_wire::values::{ClassName, Name, Protocol};
 
+use self::availability::Failure;
+pub use self::capacity::CapacityMonitor;
 pub use self::config::ServiceConfig;
 use self::delay_notices::NoticeHistory;
 pub use self::delay_notices::{
@@ -51,8 +56,6 @@ use crate::relay::tcp::ProgramSocket;
 use crate::relay::udp::{HeaderBuilder, QueueBudget, ServiceSocket};
 use crate::relay::{TrafficCounters, tcp};
 
-/// A service counts as unavailable for this long after a connection to it has failed.
-const UNAVAILABLE_DURATION: Duration = Duration::from_secs(10);
 /// Flow control can hold back the end of a stream that has this many unread bytes.
 const MIN_STREAM_WINDOW: u64 = 15 << 10;
 
@@ -63,6 +66,8 @@ pub struct Vehicle {
     sockets: Arc<SocketLimit>,
     /// By service.
     notices: Mutex<HashMap<Name, NoticeHistory>>,
+    /// On a gateway, by connector, when that has last refused the vehicle's certificate.
+    pub connector_refusals: watch::Sender<HashMap<SocketAddr, Instant>>,
 }
 
 impl Vehicle {
@@ -72,6 +77,7 @@ impl Vehicle {
             datagram_budget: QueueBudget::default(),
             sockets: Arc::default(),
             notices: Mutex::default(),
+            connector_refusals: watch::Sender::default(),
         })
     }
 
@@ -99,8 +105,8 @@ pub struct Service {
     dialer: ServiceDialer,
     pub counters: Arc<TrafficCounters>,
     monitor: Arc<ServiceMonitor>,
-    /// When the latest attempt to connect failed, if it did.
-    failure_time: Mutex<Option<Instant>>,
+    failure: Mutex<Option<Failure>>,
+    capacity: Arc<CapacityMonitor>,
 }
 
 impl Service {
@@ -160,7 +166,7 @@ impl Service {
             biased;
             result = tcp::relay(socket, send, receive) => result,
             error = wait_until_unreachable(socket, slot, origin.class, has_message) => {
-                self.record_attempt(Err(error))
+                self.record_attempt(Err(error), origin.class)
             }
             Some(never) = OptionFuture::from(monitor) => match never {},
         };
@@ -186,8 +192,10 @@ impl Service {
     pub async fn connect_udp(self: &Arc<Self>, origin: &Origin) -> Result<ServiceSocket> {
         let build_header = self.create_header_builder(origin);
         let result = ServiceSocket::connect(&self.dialer, &origin.vehicle.name, build_header).await;
-        let socket = self.record_attempt(result)?;
-        check_descriptor(&socket, origin.class.into()).context(Refusal::SocketLimit)?;
+        let socket = self.record_attempt(result, origin.class)?;
+        check_descriptor(&socket, origin.class.into())
+            .inspect_err(|_| self.capacity.record_shortage(origin.class))
+            .context(Refusal::SocketLimit)?;
         Ok(socket)
     }
 
@@ -226,8 +234,8 @@ impl Service {
             report_overload,
             has_message,
         );
-        let (socket, slot) =
-            (self.record_attempt(connection.await)).map_err(Refusal::mark_unconnected)?;
+        let (socket, slot) = (self.record_attempt(connection.await, origin.class))
+            .map_err(Refusal::mark_unconnected)?;
         (origin.vehicle).update_notices(&self.config.name, NoticeHistory::record_connection);
         let header = self.build_proxy_header(origin, slot.address)?;
         let socket = ProgramSocket::for_service(socket, &self.counters);
@@ -235,24 +243,21 @@ impl Service {
         Ok((socket, slot))
     }
 
-    fn record_attempt<T>(&self, result: std::io::Result<T>) -> Result<T> {
-        if result.as_ref().is_err_and(is_local_limit) {
+    fn record_attempt<T>(&self, result: std::io::Result<T>, class: ClassName) -> Result<T> {
+        if let Some(error) = result.as_ref().err().filter(|error| is_local_limit(error)) {
+            // A vehicle's share of the UDP ports says nothing about the room for others.
+            if self.config.protocol == Protocol::Tcp || error.raw_os_error().is_some() {
+                self.capacity.record_shortage(class);
+            }
             return result.context(Refusal::SocketLimit);
         }
         // A UDP socket connects whether or not the service listens.
         if result.is_err() || self.config.protocol == Protocol::Tcp {
-            *self.failure_time.lock().unwrap() = result.is_err().then(Instant::now);
+            self.record_outcome(result.is_err());
         }
         let ServiceConfig { name, address, .. } = &self.config;
         let result = result.with_context(|| format!("service \"{name}\" at {address}"));
         result.context(Refusal::ServiceUnreachable)
-    }
-
-    fn is_available(&self) -> bool {
-        let refusal_time = self.dialer.destinations.get_refusal_time();
-        let failure_time = refusal_time.max(*self.failure_time.lock().unwrap());
-        failure_time.is_none_or(|time| time.elapsed() >= UNAVAILABLE_DURATION)
-            && !self.monitor.get_state().diverts_connections()
     }
 }
 
@@ -272,6 +277,7 @@ pub struct Services {
     udp_sources: Arc<UdpSources>,
     udp_preparations: TaskTracker,
     pub notices: Arc<DelayNotices>,
+    pub capacity: Arc<CapacityMonitor>,
 }
 
 impl Services {
@@ -282,6 +288,7 @@ impl Services {
             udp_sources: UdpSources::open(state_directory, port_partition),
             udp_preparations: TaskTracker::new(),
             notices: Arc::default(),
+            capacity: Arc::default(),
         })
     }
 
@@ -335,7 +342,8 @@ impl Services {
             )
             .with_reply_timeout(config.reply_timeout),
             counters: previous.map_or_else(Arc::default, |each| Arc::clone(&each.counters)),
-            failure_time: Mutex::default(),
+            failure: Mutex::default(),
+            capacity: Arc::clone(&self.capacity),
         })
     }
 
@@ -348,10 +356,12 @@ impl Services {
         })
     }
 
-    /// The services that have not refused a connection lately, and are neither overloaded nor unhealthy.
+    /// The services that have recovered from any refusal, and are neither overloaded nor unhealthy.
     pub fn list_available(&self) -> Vec<Name> {
         let services = self.list.read().unwrap();
-        let available = services.iter().filter(|service| service.is_available());
+        let available = services
+            .iter()
+            .filter(|service| service.check_availability());
         available
             .map(|service| service.config.name.clone())
             .collect()

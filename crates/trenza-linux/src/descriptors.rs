@@ -1,6 +1,6 @@
 //! Keeps the last file descriptors for the connections that matter most.
 
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit};
@@ -25,6 +25,12 @@ pub fn read_limit() -> u64 {
 /// The number of descriptors that each priority leaves to the next higher one.
 pub fn compute_reserve() -> u64 {
     (read_limit() / RESERVE_DIVISOR).min(MAX_RESERVE)
+}
+
+/// Whether a new socket of `priority` would get a descriptor now.
+pub fn has_free_descriptor(priority: Priority) -> bool {
+    let duplicate = std::io::stdin().as_fd().try_clone_to_owned();
+    duplicate.is_ok_and(|each| check_descriptor(&each, priority).is_ok())
 }
 
 /// Fails if a new `socket` has taken a descriptor that is reserved for a higher priority.

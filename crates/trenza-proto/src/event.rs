@@ -45,6 +45,9 @@ pub enum ConnectionEvent {
     /// New connections go to another gateway: this one is about to stop, or this connection is movable and
     /// a better-ranked gateway has returned.
     Draining,
+    /// A new connection would have a better gateway or certificate, although this one keeps working.
+    /// It occurs only after [`allow_supersession`](crate::ConnectionRef::allow_supersession).
+    Superseded,
     /// The connection ended. No event follows.
     Closed(ConnectionError),
 }

@@ -115,6 +115,7 @@ impl Trace {
             ConnectionEvent::Stalled => self.record_state(now, "trenza:connection_stalled"),
             ConnectionEvent::Resumed => self.record_state(now, "trenza:connection_resumed"),
             ConnectionEvent::Draining => self.record_state(now, "trenza:gateway_draining"),
+            ConnectionEvent::Superseded => self.record_state(now, "trenza:connection_superseded"),
             ConnectionEvent::Closed(error) => self.record(now, || {
                 json!(EventData::ConnectionClosed(ConnectionClosed {
                     owner: None,

@@ -115,6 +115,18 @@ pub struct Announcement {
     /// Whether it is about to become one of its successor's `stopped_instances`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_stopping: bool,
+    #[serde(default)]
+    pub capacity: Capacity,
+}
+
+/// The classes for which a process can open sockets to its services. Greater is better.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, Ord, PartialEq, PartialOrd, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Capacity {
+    NoClass,
+    RealtimeOnly,
+    #[default]
+    AllClasses,
 }
 
 /// A stream between a vehicle and a gateway.

@@ -2,11 +2,15 @@
 //!
 //! Invariant: the number of connections to a gateway does not depend on the number of forwards. Those
 //! of `realtime` share one, and the others another, unless their classes have different links.
+//!
+//! A new stream starts on the best gateway that accepts it, with the present certificate, wherever the
+//! open streams are. Those keep their connection until they end (journal/placement-of-new-streams.md).
 
 mod lease;
 mod pool;
 mod record_search;
 mod recovery;
+mod search_history;
 mod selection;
 mod task;
 
@@ -15,10 +19,9 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::resumable::{Client, ClientConfig};
 use trenza::{Class, Connection, Endpoint};
@@ -60,11 +63,12 @@ pub struct Dialer {
     current: watch::Sender<Option<Lease>>,
     /// The connection of `current`, for resumable streams, which need no lease.
     connection: watch::Sender<Option<Connection>>,
-    faults: mpsc::Sender<(u64, Fault)>,
+    /// The ID of a connection, and its gateway's fault or `None` for a success.
+    faults: mpsc::Sender<(u64, Option<Fault>)>,
+    /// The IDs of the connections that open UDP flows and uploads should leave.
+    evictions: broadcast::Sender<u64>,
     /// Changes when the current gateway may have a connector that it had lacked.
     announcements: watch::Sender<()>,
-    /// Has a token for each lease that this dialer has pinned. It is closed, so it can be waited for.
-    pins: TaskTracker,
     /// When the latest delay notice that the forward has seen was read.
     notice_time: Mutex<Option<Instant>>,
     stop: CancellationToken,
@@ -103,12 +107,11 @@ impl Dialers {
             current: watch::Sender::new(None),
             connection: watch::Sender::new(None),
             faults,
+            evictions: broadcast::Sender::new(MAX_PENDING_FAULT_COUNT),
             announcements: watch::Sender::new(()),
-            pins: TaskTracker::new(),
             notice_time: Mutex::default(),
             stop: CancellationToken::new(),
         });
-        dialer.pins.close();
         let (dialers, task_dialer) = (Arc::clone(self), Arc::clone(&dialer));
         dialer.spawn_task(async move {
             loop {
@@ -117,7 +120,10 @@ impl Dialers {
                     never = task.run(&mut fault_receiver) => match never {},
                     Ok(()) = groups.changed() => handle = dialers.find_pool(class),
                 }
-                *task_dialer.pool.lock().unwrap() = Arc::clone(&handle.pool);
+                if !Arc::ptr_eq(&task_dialer.get_pool(), &handle.pool) {
+                    *task_dialer.pool.lock().unwrap() = Arc::clone(&handle.pool);
+                    (task_dialer.get_connection_id()).inspect(|id| task_dialer.evict_streams(*id));
+                }
             }
         });
         dialer
@@ -163,11 +169,11 @@ impl Dialer {
         self.publish_lease(None);
     }
 
-    /// Returns a pinned lease on the connection that new streams use, waiting for one if there is none.
+    /// Returns a lease on the connection that new streams use, waiting for one if there is none.
     pub async fn acquire(&self) -> Result<Lease> {
         let is_usable = |connection: &Connection| self.is_usable(connection);
         let result = timeout(ACQUIRE_TIMEOUT, self.wait_for_lease(is_usable)).await;
-        (result.map(|lease| lease.pin(self.pins.token()))).map_err(|_| self.describe_timeout())
+        result.map_err(|_| self.describe_timeout())
     }
 
     /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway. Only a feed takes
@@ -190,13 +196,12 @@ impl Dialer {
                 }
             }
         };
-        let lease = tokio::select! {
+        tokio::select! {
             biased;
-            lease = acquire_lasting => lease,
-            Some(lease) = acquire_for_feed, if self.class == Class::Realtime => lease,
-            () = sleep(ACQUIRE_TIMEOUT) => return Err(self.describe_timeout()),
-        };
-        Ok(lease.pin(self.pins.token()))
+            lease = acquire_lasting => Ok(lease),
+            Some(lease) = acquire_for_feed, if self.class == Class::Realtime => Ok(lease),
+            () = sleep(ACQUIRE_TIMEOUT) => Err(self.describe_timeout()),
+        }
     }
 
     /// Returns the code with which the gateway of `lease` answers `request`.
@@ -256,9 +261,40 @@ impl Dialer {
             .await;
     }
 
+    /// Returns once a stream that loses something by a move should nevertheless leave the connection of
+    /// `lease`, because that drains or is [evicted](Self::evict_streams), and another has replaced it.
+    pub async fn wait_for_eviction(&self, lease: &Lease) {
+        let (id, mut evictions) = (lease.connection.id(), self.evictions.subscribe());
+        tokio::select! {
+            () = lease.connection.draining() => {}
+            () = async { while evictions.recv().await != Ok(id) {} } => {}
+        }
+        self.wait_for_replacement(lease).await;
+    }
+
+    /// Returns once the connection of `lease` is superseded, and new streams use another gateway of its site.
+    pub async fn wait_for_better_gateway(&self, lease: &Lease) {
+        let own = &lease.connection;
+        own.wait_for_supersession().await;
+        let is_better = |other: &Connection| {
+            other.gateway() != own.gateway() && other.peer_site() == own.peer_site()
+        };
+        self.wait_for_lease(is_better).await;
+    }
+
+    /// Asks this dialer's UDP flows and uploads to leave the connection `id`.
+    pub fn evict_streams(&self, id: u64) {
+        let _ = self.evictions.send(id);
+    }
+
     /// Moves to another gateway, because that of the connection `id` has refused a stream.
     pub fn report_refusal(&self, id: Option<u64>) {
         self.report_fault(id, Fault::Refused(Instant::now()));
+    }
+
+    /// Records that the gateway of the connection `id` works, for a dialer without a service to probe.
+    pub fn report_success(&self, id: u64) {
+        let _ = self.faults.try_send((id, None));
     }
 
     /// Like a refusal, for one that needs no traffic, so that trying the gateways in turn would never end.
@@ -269,6 +305,7 @@ impl Dialer {
     /// Like a refusal, but moves only to a gateway whose service is neither overloaded nor unhealthy.
     pub fn report_diversion(&self, id: u64) {
         self.report_fault(Some(id), Fault::Diverted);
+        self.evict_streams(id);
     }
 
     /// Records whether the gateway of the connection `id` takes new streams, even if it drains.
@@ -276,10 +313,10 @@ impl Dialer {
         self.get_pool().report_serving(id, is_serving);
     }
 
-    /// Moves to another gateway if `error`, from a stream on `lease`, is a refusal of the service.
+    /// Moves to another gateway if `error`, from a stream on `lease`, is a refusal that another may not give.
     pub fn check_for_refusal(&self, lease: &Lease, error: &anyhow::Error) {
-        use Refusal::{ServiceNotConnected, ServiceUnreachable, UnknownService};
-        if let Some(UnknownService | ServiceUnreachable | ServiceNotConnected) =
+        use Refusal::{ServiceNotConnected, ServiceUnreachable, SocketLimit, UnknownService};
+        if let Some(UnknownService | ServiceUnreachable | ServiceNotConnected | SocketLimit) =
             Refusal::find(error)
         {
             self.report_refusal(Some(lease.connection.id()));
@@ -310,7 +347,7 @@ impl Dialer {
     }
 
     fn report_fault(&self, id: Option<u64>, fault: Fault) {
-        let _ = id.map(|id| self.faults.try_send((id, fault)));
+        let _ = id.map(|id| self.faults.try_send((id, Some(fault))));
     }
 
     fn get_pool(&self) -> Arc<Pool> {

@@ -1,5 +1,7 @@
 //! Relays uploads from the control socket and the spool to a gateway.
 
+mod rounds;
+
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -10,16 +12,17 @@ use futures_util::FutureExt;
 use tokio::io::{AsyncBufReadExt, BufReader, Interest};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::time::timeout;
 use tracing::{debug, warn};
-use trenza::{SendStream, WriteError};
+use trenza::{Connection, SendStream, WriteError};
 use trenza_linux::descriptors::{Priority, check_descriptor};
 use trenza_upload::{AGENT_BUFFER_BUDGET, LocalRelay, UploadCounters, compute_buffer_cost};
 use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, write_message};
 use trenza_wire::status::UploadStatus;
 use trenza_wire::upload::{FailureKind, Manifest, Reply};
 
+use self::rounds::RetryRounds;
 use super::dialer::{Dialer, Lease};
 
 /// The agent's memory for one upload, which a gateway's window would let grow to 16 MiB. It carries
@@ -34,6 +37,9 @@ const SENDER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the reply of a failed store waits for the move to another gateway. Otherwise the sender
 /// would use up its attempts on one gateway.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A store that fails before this many bytes have arrived has wasted so little data that the next
+/// gateway is tried without the sender's backoff.
+const MAX_EARLY_FAILURE_LENGTH: u64 = 64 << 10;
 
 pub struct UploadRelay {
     /// `None` if no link carries the bulk class.
@@ -42,6 +48,7 @@ pub struct UploadRelay {
     large_file_budget: Semaphore,
     small_file_budget: Semaphore,
     counters: UploadCounters,
+    rounds: RetryRounds,
 }
 
 impl UploadRelay {
@@ -51,6 +58,7 @@ impl UploadRelay {
             large_file_budget: Semaphore::new(AGENT_BUFFER_BUDGET),
             small_file_budget: Semaphore::new(AGENT_BUFFER_BUDGET),
             counters: UploadCounters::default(),
+            rounds: RetryRounds::default(),
         }
     }
 
@@ -110,20 +118,39 @@ impl UploadRelay {
         let cost = compute_buffer_cost(manifest.size);
         let permit = run_while_connected(client, budget.acquire_many(cost)).await??;
         let lease = run_while_connected(client, dialer.acquire()).await??;
-        let reply = tokio::select! {
-            result = relay_on(&lease, manifest, client) => result?,
-            // Resuming on the next node lets the draining one exit.
-            () = dialer.wait_for_replacement(&lease) => bail!("moving to another gateway"),
+        let (id, hash, saved_part) = (lease.connection.id(), manifest.sha256, Notify::new());
+        // A file of one part ends where it is. Another saves a part first, so that no series of moves starves it.
+        let wait_for_move = async {
+            saved_part.notified().await;
+            dialer.report_success(id);
+            dialer.wait_for_better_gateway(&lease).await;
         };
-        // The failure may be this node's own, such as a lost mount.
-        if let Reply::Failed {
-            kind: FailureKind::NotStored,
-            ..
-        } = reply
-        {
-            drop(permit);
-            dialer.report_refusal(Some(lease.connection.id()));
-            let _ = timeout(MOVE_TIMEOUT, dialer.wait_for_replacement(&lease)).await;
+        let (mut reply, sent_length) = tokio::select! {
+            result = relay_on(&lease, manifest, client, &saved_part) => result?,
+            // Resuming on the next node lets a draining one exit.
+            () = dialer.wait_for_eviction(&lease) => bail!("moving to another gateway"),
+            () = wait_for_move => bail!("moving to a better gateway"),
+        };
+        match &mut reply {
+            Reply::Saved { .. } => dialer.report_success(id),
+            // The failure may be this node's own, such as a lost mount.
+            Reply::Failed {
+                kind: kind @ FailureKind::NotStored,
+                lacks_space,
+                ..
+            } => {
+                drop(permit);
+                dialer.report_refusal(Some(id));
+                dialer.evict_streams(id);
+                let _ = timeout(MOVE_TIMEOUT, dialer.wait_for_replacement(&lease)).await;
+                let next = (dialer.watch_connection().borrow().as_ref())
+                    .filter(|_| sent_length < MAX_EARLY_FAILURE_LENGTH && !*lacks_space)
+                    .and_then(Connection::gateway);
+                if (self.rounds).record_failure(hash, lease.connection.gateway(), next) {
+                    *kind = FailureKind::Interrupted;
+                }
+            }
+            _ => {}
         }
         Ok(reply)
     }
@@ -167,7 +194,13 @@ async fn copy_content(
     }
 }
 
-async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) -> Result<Reply> {
+/// Returns the final reply, and how many bytes the gateway had acknowledged by then.
+async fn relay_on(
+    lease: &Lease,
+    manifest: Manifest,
+    client: &mut UnixStream,
+    saved_part: &Notify,
+) -> Result<(Reply, u64)> {
     let start_offset = (!manifest.has_several_parts()).then_some(0);
     let size = manifest.size;
     let request = Request::Upload(manifest);
@@ -231,16 +264,21 @@ async fn relay_on(lease: &Lease, manifest: Manifest, client: &mut UnixStream) ->
             let reply = read_message(&mut receive, MAX_MESSAGE_LENGTH).await;
             match reply.context("the stream to the gateway failed")? {
                 Reply::Progress { saved_bytes, .. } => {
-                    progress.lock().await.write_saved(saved_bytes).await?
+                    let mut progress = progress.lock().await;
+                    progress.write_saved(saved_bytes).await?;
+                    if progress.start_offset < Some(saved_bytes) {
+                        saved_part.notify_one();
+                    }
                 }
-                reply => return Ok(reply),
+                reply => return anyhow::Ok(reply),
             }
         }
     };
-    tokio::select! {
-        result = relay_replies => result,
-        result = relay_content => result,
-    }
+    let reply = tokio::select! {
+        result = relay_replies => result?,
+        result = relay_content => return result,
+    };
+    Ok((reply, send.acknowledged_offset()))
 }
 
 /// Tells the sender of one attempt how far the gateway has received and stored the file.

@@ -144,6 +144,7 @@ async fn announce_services(
             liveness_port: context.liveness_port,
             stopped_instances: context.stop_records.list_instances(),
             is_stopping: is_draining,
+            capacity: context.services.capacity.measure_capacity(),
         };
         if previous.as_ref() != Some(&announcement) {
             write_message(&mut stream.send, previous.insert(announcement)).await?;

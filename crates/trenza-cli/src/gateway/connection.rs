@@ -177,7 +177,7 @@ impl Session {
             }
             Ok(Request::Control { class }) => {
                 self.apply_class(&mut stream, class);
-                return self.start_control_stream(stream);
+                return self.start_control_stream(class, stream);
             }
             Ok(Request::Revocations { known, class }) => {
                 let serve =
@@ -243,17 +243,17 @@ impl Session {
         }
     }
 
-    fn start_control_stream(&self, stream: Stream) {
+    fn start_control_stream(&self, class: ClassName, stream: Stream) {
         let mut tasks = self.control_tasks.lock().unwrap();
         tasks.retain(|task| !task.is_finished());
         if tasks.len() == control::MAX_STREAM_COUNT {
             return;
         }
-        let (node, vehicle) = (Arc::clone(&self.node), self.limits.vehicle.name.clone());
+        let (node, vehicle) = (Arc::clone(&self.node), Arc::clone(&self.limits.vehicle));
         let task = tokio::spawn(async move {
-            let Err(error) = control::serve_stream(&node, &vehicle, stream).await;
+            let Err(error) = control::serve_stream(&node, &vehicle, class, stream).await;
             debug!(
-                vehicle,
+                vehicle = vehicle.name,
                 error = format!("{error:#}"),
                 "control stream ended"
             );
@@ -287,7 +287,7 @@ impl Session {
         let (vehicle, name) = (Arc::clone(&self.limits.vehicle), service.clone());
         let task = tokio::spawn(async move {
             let services = &node.connector_services;
-            if services.wait_for_connector(&service, &vehicle.name).await {
+            if services.wait_for_connector(&service, &vehicle).await {
                 send_announcement(&connection).await;
             }
         });

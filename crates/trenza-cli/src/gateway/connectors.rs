@@ -20,12 +20,13 @@ use std::sync::{Arc, Mutex, RwLock, Weak};
 use anyhow::{Context, Result, anyhow};
 use tokio::sync::watch;
 use trenza::ServerLimits;
+use trenza_forward::relay::stream::wait_for_failure;
 use trenza_forward::service::Vehicle;
 use trenza_wire::connector::RelayHeader;
 use trenza_wire::protocol::{Refusal, Request, Stream};
 use trenza_wire::status::{RemoteConnectorStatus, ServiceStatus};
 
-use self::connector::Connector;
+use self::connector::{Connector, check_for_refusal};
 pub use self::dialer::DialSettings;
 use self::dialer::Traffic;
 pub use self::instance_history::InstanceHistory;
@@ -106,9 +107,9 @@ impl ConnectorServices {
         self.find_service(name).is_some()
     }
 
-    /// The address of the connector that would get a new session of `vehicle_name`.
-    pub fn select_address(&self, name: &Name, vehicle_name: &str) -> Option<SocketAddr> {
-        let connector = self.find_service(name)?.select_connector(vehicle_name);
+    /// The address of the connector that would get a new session of `vehicle`.
+    pub fn select_address(&self, name: &Name, vehicle: &Vehicle) -> Option<SocketAddr> {
+        let connector = self.find_service(name)?.select_connector(vehicle);
         Some(connector.ok()?.address())
     }
 
@@ -117,13 +118,13 @@ impl ConnectorServices {
         self.changes.subscribe()
     }
 
-    /// Waits until the service `name` has a connector for the sessions of `vehicle_name`, or is removed.
+    /// Waits until the service `name` has a connector for the sessions of `vehicle`, or is removed.
     /// Returns whether it had to wait.
-    pub async fn wait_for_connector(&self, name: &Name, vehicle_name: &str) -> bool {
+    pub async fn wait_for_connector(&self, name: &Name, vehicle: &Vehicle) -> bool {
         let mut changes = self.changes.subscribe();
         let is_unreachable = || {
             self.find_service(name)
-                .is_some_and(|service| service.select_connector(vehicle_name).is_err())
+                .is_some_and(|service| service.select_connector(vehicle).is_err())
         };
         let mut has_waited = false;
         while is_unreachable() && changes.changed().await.is_ok() {
@@ -151,15 +152,18 @@ impl ConnectorServices {
         if let Request::Session { index, .. } = header.request {
             // Boxed so that the task of an open stream keeps no room for it.
             let (connector, mut relayed) =
-                Box::pin(self.open_stream(&service, vehicle, header, Traffic::Resumable)).await?;
+                Box::pin(self.open_stream(&service, vehicle, header, Traffic::Resumable, stream))
+                    .await?;
             let (name, counters) = (service.config.name.clone(), Arc::clone(&service.counters));
             drop(service);
             // The end of this stream makes the agent ask for a session again.
-            return tokio::select! {
+            let result = tokio::select! {
                 result = pipe::join_streams(stream, &mut relayed, &counters, None, false) => result,
                 // The session's open streams stay on `connector`.
-                () = self.wait_for_better_connector(&name, &vehicle.name, &connector, index) => Ok(()),
+                () = self.wait_for_better_connector(&name, vehicle, &connector, index) => Ok(()),
             };
+            check_for_refusal(vehicle, connector.address(), &result);
+            return result;
         }
         let _permit = match is_plain {
             true => vehicle.reserve_socket(class)?,
@@ -183,9 +187,10 @@ impl ConnectorServices {
             false => Traffic::Resumable,
         };
         let (connector, mut relayed) =
-            Box::pin(self.open_stream(&service, vehicle, header, traffic)).await?;
+            Box::pin(self.open_stream(&service, vehicle, header, traffic, stream)).await?;
         let _registration = confirms_vehicle
             .then(|| (connector.responders).register_stream(&relayed, stream.receive.connection()));
+        let address = connector.address();
         // An open stream does not keep a removed connector from being forgotten.
         drop(connector);
         let mut reply_expiry = None;
@@ -204,6 +209,7 @@ impl ConnectorServices {
             is_feed,
         )
         .await;
+        check_for_refusal(vehicle, address, &result);
         // An attachment always ends in an abort, which says nothing about its resumable stream.
         record.finish(if is_plain { result } else { Ok(()) })
     }
@@ -257,6 +263,7 @@ impl ConnectorServices {
         vehicle: &Vehicle,
         header: Box<RelayHeader>,
         traffic: Traffic,
+        vehicle_stream: &Stream,
     ) -> Result<(Arc<Connector>, Stream)> {
         let mut changes = self.changes.subscribe();
         let name = &service.config.name;
@@ -272,16 +279,21 @@ impl ConnectorServices {
                 Request::Session {
                     index: Some(index), ..
                 } => {
-                    may_wait |= service.select_connector(&vehicle.name).is_ok();
+                    may_wait |= service.select_connector(vehicle).is_ok();
                     service.find_connector(&vehicle.name, index)
                 }
-                _ => service.select_connector(&vehicle.name),
+                _ => service.select_connector(vehicle),
             };
             match result {
                 Ok(connector) => break connector,
                 Err(_) if may_wait => {
                     drop(latest);
-                    changes.changed().await?;
+                    // A request for an index may wait for ever, and would keep its connection from being retired.
+                    let Stream { send, receive } = vehicle_stream;
+                    tokio::select! {
+                        result = changes.changed() => result?,
+                        error = wait_for_failure(send, receive) => return Err(error),
+                    }
                 }
                 Err(refusal) => return Err(anyhow!("service \"{name}\"").context(refusal)),
             }
@@ -294,16 +306,22 @@ impl ConnectorServices {
     async fn wait_for_better_connector(
         &self,
         name: &Name,
-        vehicle_name: &str,
+        vehicle: &Vehicle,
         current: &Arc<Connector>,
         index: Option<u8>,
     ) {
         let mut changes = self.changes.subscribe();
+        let mut refusals = vehicle.connector_refusals.subscribe();
         let is_kept = |service: Arc<ConnectorService>| match index {
-            Some(index) => (service.find_connector(vehicle_name, index))
+            Some(index) => (service.find_connector(&vehicle.name, index))
                 .is_ok_and(|other| Arc::ptr_eq(&other, current)),
-            None => service.keeps_session(current),
+            None => service.keeps_session(vehicle, current),
         };
-        while self.find_service(name).is_some_and(is_kept) && changes.changed().await.is_ok() {}
+        while self.find_service(name).is_some_and(is_kept) {
+            tokio::select! {
+                Ok(()) = changes.changed() => {}
+                Ok(()) = refusals.changed() => {}
+            }
+        }
     }
 }

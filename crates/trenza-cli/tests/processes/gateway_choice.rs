@@ -1,6 +1,9 @@
 //! An agent never stays on a route or a gateway that does not work.
 
+mod connectors;
 mod filter;
+mod new_streams;
+mod stores;
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
@@ -193,7 +196,7 @@ fn wrong_dns_answer_is_retried_and_replaces_no_verified_address() {
 }
 
 #[test]
-fn sighup_applies_the_gateways_and_each_forward_moves_when_it_can() {
+fn sighup_applies_the_gateways_to_new_connections_and_open_ones_continue() {
     let mut testbed = create_clean_testbed(2, 1, 200);
     let [old, new] = [0, 1].map(|index| testbed.get_gateway_address(index).to_string());
     set_gateways(&mut testbed, [&old]);
@@ -201,14 +204,14 @@ fn sighup_applies_the_gateways_and_each_forward_moves_when_it_can() {
     let direct = connect_monitor(&testbed);
     set_gateways(&mut testbed, [&new]);
     testbed.agents[0].send_signal(Signal::HUP).unwrap();
-    wait_for_status(&testbed.agents[0], "/forwards/1/gateway", new.as_str());
-    assert_eq!(
-        get_status(&testbed.agents[0])["forwards"][0]["gateway"],
-        old
-    );
+    for pointer in ["/forwards/0/gateway", "/forwards/1/gateway"] {
+        wait_for_status(&testbed.agents[0], pointer, new.as_str());
+    }
+    assert_eq!(connect_monitor(&testbed).gateway_index, 1);
     assert_delivery(&direct.client, &direct.server);
+    assert_delivery(&direct.server, &direct.client);
     drop(direct);
-    wait_for_status(&testbed.agents[0], "/forwards/0/gateway", new);
+    wait_for_status(&testbed.gateways[0], "/transport/connection_count", 0);
 }
 
 #[test]

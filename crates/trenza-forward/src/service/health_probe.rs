@@ -12,7 +12,7 @@ use socket2::SockRef;
 use tokio::net::{TcpSocket, lookup_host};
 use trenza_wire::values::{Name, Protocol};
 
-use super::Services;
+use super::{Service, Services};
 use crate::service::{ServiceAddress, ServiceConfig, probe_unix_socket};
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
@@ -23,10 +23,16 @@ impl Services {
     pub async fn probe_service(&self, name: &str) -> Option<bool> {
         let name = Name::try_from(name.to_owned()).ok()?;
         let Ok(service) = self.find(&name, Protocol::Tcp) else {
-            let is_available = self.find(&name, Protocol::Udp).ok()?.is_available();
+            let is_available = self.find(&name, Protocol::Udp).ok()?.check_availability();
             return is_available.then_some(true);
         };
-        let result = tokio::time::timeout(PROBE_TIMEOUT, probe_addresses(&service.config)).await;
+        service.probe_tcp().await
+    }
+}
+
+impl Service {
+    pub(super) async fn probe_tcp(&self) -> Option<bool> {
+        let result = tokio::time::timeout(PROBE_TIMEOUT, probe_addresses(&self.config)).await;
         Some(result.ok()?.is_ok())
     }
 }

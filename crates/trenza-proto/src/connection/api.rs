@@ -54,6 +54,14 @@ impl ConnectionRef<'_> {
         self.connection.report_pending_move(self.context);
     }
 
+    /// Client: makes the connection movable for an application that leaves its open streams where they are.
+    /// A better gateway or certificate then causes [`Superseded`](crate::ConnectionEvent::Superseded)
+    /// instead of `Draining`, which still tells of a gateway that stops or fails.
+    pub fn allow_supersession(&mut self) {
+        self.connection.registration.allows_supersession = true;
+        self.set_movable(true);
+    }
+
     /// The next stream that the peer has opened.
     pub fn accept_stream(&mut self, direction: Direction) -> Option<StreamId> {
         self.connection.streams.accept_stream(direction)

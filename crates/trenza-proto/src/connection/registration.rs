@@ -24,6 +24,10 @@ pub(crate) struct Registration {
     pub(crate) is_held: bool,
     /// Client: the application replaces the connection when it is asked to.
     pub(crate) is_movable: bool,
+    /// Client: that request is `Superseded` instead of `Draining`.
+    pub(crate) allows_supersession: bool,
+    /// Client: the application has got `Superseded`.
+    pub(crate) is_superseded: bool,
     /// The client keeps the connection as its standby, or has opened it for itself.
     pub(crate) is_standby: bool,
     /// Client: a new connection would have a better gateway or certificate.
@@ -85,8 +89,15 @@ impl Connection {
 
     /// Client: asks the application to replace a connection that should move, once it may.
     pub(crate) fn report_pending_move(&mut self, context: &mut EndpointContext) {
-        if self.registration.should_move && self.registration.is_movable && self.is_established() {
+        if !(self.registration.should_move && self.registration.is_movable && self.is_established())
+        {
+            return;
+        }
+        if !self.registration.allows_supersession {
             self.report_draining(context);
+        } else if !std::mem::replace(&mut self.registration.is_superseded, true) {
+            self.borrow_events()
+                .emit(context, crate::ConnectionEvent::Superseded);
         }
     }
 

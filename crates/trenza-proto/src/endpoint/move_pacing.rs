@@ -47,7 +47,8 @@ impl MovePacer {
             link.is_working()
                 && link.queue.carries_realtime(now)
                 && (core.list_members(link.peer()))
-                    .any(|each| each.is_established() && each.is_draining())
+                    .filter(|each| each.is_established())
+                    .any(|each| each.is_draining() || each.registration.is_superseded)
         };
         let rates = list_regular_links(core)
             .filter(carries_old_feed)

@@ -245,6 +245,12 @@ impl Client {
             if let Some(connection) = core.connections.get_mut(handle) {
                 connection.registration.should_move = !connection.registration.is_standby;
                 connection.report_pending_move(&mut core.context);
+                // A feed must not stay on the slow gateway, even until the next handshake has ended.
+                if connection.registration.is_superseded
+                    && connection.default_class() == Class::Realtime
+                {
+                    connection.report_draining(&mut core.context);
+                }
             }
         }
     }

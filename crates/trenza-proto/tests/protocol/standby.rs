@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trenza_emulator::{Direction, RebindMode};
-use trenza_proto::{Class, ClassSet, ConnectionError, ConnectionEvent, Event, InterfaceConfig};
+use trenza_proto::{
+    Class, ClassSet, ConnectionError, ConnectionEvent, Event, InterfaceConfig, InterfaceId,
+};
 
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
 use crate::network::{Network, Pair, Setup, build_link, get_node_address, milliseconds};
@@ -281,6 +283,64 @@ fn renewal_replaces_the_standby_and_each_connection_once_it_is_movable() {
     network.run_for(milliseconds(1));
     assert!(is_draining(&network, primary));
     assert!(new.iter().all(|pair| !is_draining(&network, *pair)));
+}
+
+fn count_supersessions(network: &Network, pair: Pair) -> usize {
+    let expected = |event: &&Event| matches!(event, Event::Connection(handle, ConnectionEvent::Superseded) if *handle == pair.client);
+    network.client_events.iter().filter(expected).count()
+}
+
+#[test]
+fn a_better_gateway_or_certificate_supersedes_a_connection_once_and_drains_none() {
+    let mut network = build_cluster(2).start();
+    network.nodes[0].workers.clear();
+    let old = network.connect(Class::Standard);
+    network.borrow_client(old.client).allow_supersession();
+    network.restart_node(0);
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(count_supersessions(&network, old), 1);
+
+    let new = network.connect(Class::Standard);
+    network.borrow_client(new.client).allow_supersession();
+    network.run_for(Duration::from_secs(60));
+    assert_eq!(
+        [new.server.node, count_supersessions(&network, new)],
+        [0, 0]
+    );
+    network.client.renew_connections(network.instant());
+    network.run_for(milliseconds(1));
+    for pair in [old, new] {
+        assert_eq!(count_supersessions(&network, pair), 1);
+        assert!(!is_draining(&network, pair));
+        assert_eq!(network.borrow_client(pair.client).close_reason(), None);
+    }
+}
+
+#[test]
+fn a_demotion_drains_a_realtime_connection_and_supersedes_another() {
+    let (mut network, realtime, _) = connect_with_standby(2);
+    let bulk = network.connect(Class::Bulk);
+    for pair in [realtime, bulk] {
+        network.borrow_client(pair.client).allow_supersession();
+    }
+    (network.client).demote_gateway(network.instant(), realtime.client);
+    network.run_for(milliseconds(1));
+    assert!(is_draining(&network, realtime) && !is_draining(&network, bulk));
+    assert_eq!(count_supersessions(&network, bulk), 1);
+}
+
+#[test]
+fn an_interface_that_is_added_in_an_outage_shows_that_the_gateway_has_failed() {
+    let mut setup = Setup::new([30, 60].map(|rtt| build_link(10_000, rtt, 0.0)), 2, 2);
+    let added = setup.client.interfaces.pop().unwrap();
+    let mut network = setup.start();
+    let (primary, _standby) = (network.connect(Class::Realtime), network.connect_standby());
+    network.set_black_hole(0, true);
+    network.nodes[0].workers.clear();
+    network.run_for(Duration::from_secs(10));
+    (network.client).set_interface_config(network.instant(), InterfaceId(1), added);
+    network.set_link_up(1, true);
+    expect_gateway_failure(&mut network, primary, 4000);
 }
 
 /// Runs `network` for `duration`, and returns the datagrams that nodes 0 and 1 have received in it.

@@ -85,6 +85,27 @@ impl Connection {
         self.update(|connection, _| connection.set_movable(is_movable));
     }
 
+    /// Client: makes the connection [movable](Self::set_movable) for an application that leaves its open
+    /// streams where they are. A better gateway or certificate then [supersedes](Self::is_superseded) it,
+    /// and it drains only if its gateway stops or fails, or is too slow for a `realtime` connection.
+    pub fn allow_supersession(&self) {
+        self.update(|connection, _| connection.allow_supersession());
+    }
+
+    /// Whether a new connection would have a better gateway or certificate.
+    pub fn is_superseded(&self) -> bool {
+        self.inspect(|_, entry| entry.is_superseded)
+    }
+
+    /// Waits until the connection [is superseded](Self::is_superseded), drains or ends.
+    pub async fn wait_for_supersession(&self) {
+        let _ = self
+            .wait_unless_closed(Topic::Draining, |_, entry| {
+                (entry.is_superseded || entry.is_draining).then_some(())
+            })
+            .await;
+    }
+
     /// The class with which new streams start.
     pub fn default_class(&self) -> Class {
         self.inspect(|connection, _| connection.default_class())

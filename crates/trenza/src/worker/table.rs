@@ -24,6 +24,7 @@ const ID_PREFETCH_COUNT: usize = 128;
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub(crate) enum Topic {
     Closed,
+    /// The connection drains, or is superseded.
     Draining,
     Datagram,
     Ping,
@@ -112,6 +113,7 @@ pub(crate) struct Entry {
     pub application_pings: ApplicationPings,
     pub is_stalled: bool,
     pub is_draining: bool,
+    pub is_superseded: bool,
     /// Set after every earlier event of the connection has been handled.
     pub is_closed: bool,
 }
@@ -129,6 +131,7 @@ impl Entry {
             application_pings: ApplicationPings::default(),
             is_stalled: false,
             is_draining: false,
+            is_superseded: false,
             is_closed: false,
         }
     }
@@ -251,6 +254,10 @@ impl Entry {
                 self.is_draining = true;
                 self.notify_topic(Topic::Draining);
                 self.publish_event(ConnectionEvent::Draining);
+            }
+            proto::ConnectionEvent::Superseded => {
+                self.is_superseded = true;
+                self.notify_topic(Topic::Draining);
             }
             proto::ConnectionEvent::Closed(_) => self.notify_closed(),
             _ => {}

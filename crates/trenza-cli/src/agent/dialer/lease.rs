@@ -1,14 +1,13 @@
 //! The use of a shared connection.
 //!
-//! Invariant: a connection is retired once its last lease is dropped, and the endpoint moves it only
-//! while no lease is pinned.
+//! Invariant: a connection is retired once its last lease is dropped. A lease has no effect on where
+//! later streams go.
 
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 
 use anyhow::Result;
 use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use tokio_util::task::task_tracker::TaskTrackerToken;
 use trenza::{Connection, ConnectionError};
 use trenza_wire::protocol::{Request, Stream};
 
@@ -18,7 +17,6 @@ use super::RecordSearch;
 pub struct Lease {
     pub connection: Connection,
     shared: Arc<Shared>,
-    _pin: Option<Arc<Pin>>,
 }
 
 pub(super) struct WeakLease(Weak<Shared>);
@@ -26,29 +24,8 @@ pub(super) struct WeakLease(Weak<Shared>);
 struct Shared {
     connection: Connection,
     record_search: Arc<RecordSearch>,
-    pin_count: Mutex<usize>,
     announcements: watch::Sender<()>,
     _retirement: DropGuard,
-}
-
-/// While one exists, only a drain or a failure moves the connection to another gateway.
-struct Pin {
-    shared: Arc<Shared>,
-    _token: TaskTrackerToken,
-}
-
-impl Drop for Pin {
-    fn drop(&mut self) {
-        self.shared.add_pins(-1);
-    }
-}
-
-impl Shared {
-    fn add_pins(&self, change: isize) {
-        let mut count = self.pin_count.lock().unwrap();
-        *count = count.saturating_add_signed(change);
-        self.connection.set_movable(*count == 0);
-    }
 }
 
 impl Lease {
@@ -59,11 +36,10 @@ impl Lease {
         let lease = Self::from(Arc::new(Shared {
             connection: connection.clone(),
             record_search: Arc::clone(&record_search),
-            pin_count: Mutex::new(0),
             announcements: announcements.clone(),
             _retirement: retirement.clone().drop_guard(),
         }));
-        connection.set_movable(true);
+        connection.allow_supersession();
         tokio::spawn(async move {
             record_search.identify_connection(&connection).await;
             drop(record_search);
@@ -75,17 +51,6 @@ impl Lease {
             connection.closed().await;
         });
         lease
-    }
-
-    /// The pin holds `token`, so that its dialer can tell its own pins from those of others.
-    pub(super) fn pin(self, token: TaskTrackerToken) -> Self {
-        self.shared.add_pins(1);
-        let shared = Arc::clone(&self.shared);
-        let _pin = Some(Arc::new(Pin {
-            shared,
-            _token: token,
-        }));
-        Self { _pin, ..self }
     }
 
     pub fn get_record_search(&self) -> Arc<RecordSearch> {
@@ -107,7 +72,6 @@ impl From<Arc<Shared>> for Lease {
         Self {
             connection: shared.connection.clone(),
             shared,
-            _pin: None,
         }
     }
 }

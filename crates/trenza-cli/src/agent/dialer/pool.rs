@@ -2,7 +2,8 @@
 //!
 //! Invariant: forwards get at most one usable connection to each gateway. That to the endpoint's primary
 //! is always dialed, and another exists only while a forward holds it. A draining gateway stays in use
-//! while no other accepts a connection, until it says that it is stopping.
+//! while no other accepts a connection, until it says that it is stopping. A superseded connection stays
+//! in use until its replacement is established.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -113,6 +114,7 @@ impl Pool {
                 .into_iter()
                 .find(|Lease { connection, .. }| {
                     !connection.is_draining()
+                        && !connection.is_superseded()
                         && connection.close_reason().is_none()
                         && (connection.gateway()).is_some_and(|each| !avoided.contains(&each))
                 })
@@ -190,18 +192,12 @@ impl Pool {
             };
             let connection = tokio::select! {
                 biased;
-                never = self.offer_draining_connection(previous) => match never {},
+                never = self.offer_previous_connection(previous) => match never {},
                 connection = connect => connection,
             };
             let (start, lease) = (Instant::now(), self.add_connection(connection.clone()));
             self.primary.send_replace(Some(lease.clone()));
-            connection.draining().await;
-            self.primary.send_replace(None);
-            let (class, gateway) = (self.get_class(), connection.gateway_name());
-            match connection.close_reason() {
-                Some(error) => self.record_error(error),
-                None => info!(?class, gateway, "the connection is draining"),
-            }
+            connection.wait_for_supersession().await;
             (previous, was_short) = (Some(lease), start.elapsed() < MAX_REDIAL_DELAY);
             if !was_short {
                 backoff.reset();
@@ -209,9 +205,17 @@ impl Pool {
         }
     }
 
-    /// Offers `lease` again if its replacement fails or is late, and releases it when its gateway stops.
-    async fn offer_draining_connection(&self, lease: Option<Lease>) -> Infallible {
+    /// Withdraws `lease` when it drains, offers it again if its replacement fails or is late, and releases
+    /// it when its gateway stops.
+    async fn offer_previous_connection(&self, lease: Option<Lease>) -> Infallible {
         if let Some(lease) = lease {
+            lease.connection.draining().await;
+            self.primary.send_replace(None);
+            let (class, gateway) = (self.get_class(), lease.connection.gateway_name());
+            match lease.connection.close_reason() {
+                Some(error) => self.record_error(error),
+                None => info!(?class, gateway, "the connection is draining"),
+            }
             let (id, mut serving) = (lease.connection.id(), self.serving.subscribe());
             let offer_lease = async {
                 let _ = timeout(REPLACEMENT_TIMEOUT, self.dial_failures.notified()).await;

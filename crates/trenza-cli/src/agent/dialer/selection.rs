@@ -27,15 +27,12 @@ pub struct Candidates<'a> {
     pub faults: &'a [Option<Fault>],
     pub primary: Option<usize>,
     pub current: Option<usize>,
-    /// Whether the forward has traffic that a return to the primary would interrupt.
-    pub is_pinned: bool,
 }
 
 impl Candidates<'_> {
     pub fn select_index(&self) -> Option<usize> {
         let is_serving = |index: &usize| self.faults[*index].is_none();
-        let kept = self.current.filter(|_| self.is_pinned);
-        let preferred = [kept, self.primary, self.current].into_iter().flatten();
+        let preferred = [self.primary, self.current].into_iter().flatten();
         let mut indices = preferred.chain(0..self.faults.len());
         let is_diverted = |index: &usize| self.faults[*index] == Some(Fault::Diverted);
         (indices.clone().find(is_serving))
@@ -84,7 +81,6 @@ mod tests {
                 faults: &faults,
                 primary: draw_index(),
                 current: draw_index(),
-                is_pinned: seed % 2 == 0,
             };
             let (index, best) = (
                 candidates.select_index().unwrap(),
@@ -95,8 +91,11 @@ mod tests {
                 assert_eq!(candidates.find_retry(), None, "seed {seed}");
             }
             if let Some(current) = candidates.current.filter(|each| *each != index) {
-                let is_return = Some(index) == candidates.primary && !candidates.is_pinned;
+                let is_return = Some(index) == candidates.primary;
                 assert!(faults[index] < faults[current] || is_return, "seed {seed}");
+            }
+            if let Some(primary) = candidates.primary.filter(|each| faults[*each].is_none()) {
+                assert_eq!(index, primary, "seed {seed}");
             }
             assert_eq!(candidates.needs_search(), best.is_some(), "seed {seed}");
             candidates.current = Some(index);

@@ -16,6 +16,7 @@ use trenza::GatewayId;
 
 use super::pool::Pool;
 use super::recovery::{MAX_PROBE_DELAY, MIN_PROBE_DELAY, wait_for_service};
+use super::search_history::SearchHistory;
 use super::selection::{Candidates, Fault};
 use super::{Dialer, Lease};
 
@@ -30,6 +31,12 @@ struct Candidate {
     lease: Lease,
     is_primary: bool,
     fault: Option<Fault>,
+    /// Another connection than the primary that is in use until a search has replaced it.
+    is_superseded: bool,
+    /// It has refused a dialer that cannot probe it, and has had no success since.
+    is_unconfirmed: bool,
+    /// Its `recovery` has the longest delay, since no other gateway has had a success since its refusal.
+    awaits_alternative: bool,
     announcements: watch::Receiver<()>,
     /// It doubles with each recovery, since a gateway may be wrong about that.
     probe_delay: Duration,
@@ -39,6 +46,7 @@ struct Candidate {
 
 enum Change {
     Closed,
+    Superseded,
     Recovered,
     Announced,
 }
@@ -50,6 +58,9 @@ impl Candidate {
             lease,
             is_primary,
             fault: None,
+            is_superseded: false,
+            is_unconfirmed: false,
+            awaits_alternative: false,
             probe_delay: MIN_PROBE_DELAY,
             recovery: None,
         }
@@ -57,9 +68,29 @@ impl Candidate {
 
     fn set_fault(&mut self, fault: Fault, delay: Duration, dialer: &Dialer) {
         self.fault = self.fault.max(Some(fault));
+        let is_refusal = matches!(fault, Fault::Refused(_));
+        if is_refusal && dialer.target.is_none() {
+            // A return without a probe uses up an attempt, which the other gateways need first.
+            (self.is_unconfirmed, self.awaits_alternative) = (true, self.is_primary);
+            self.recovery = None;
+        }
         // A probe of a direct service is a connection to it, which only a return is worth.
-        if self.recovery.is_none() && (self.is_primary || !matches!(fault, Fault::Refused(_))) {
+        if self.recovery.is_none() && (self.is_primary || !is_refusal) {
+            let delay = match self.awaits_alternative {
+                true => MAX_PROBE_DELAY,
+                false => delay,
+            };
             self.start_recovery(delay, delay, dialer);
+        }
+    }
+
+    fn clear_fault(&mut self) {
+        (self.fault, self.recovery, self.awaits_alternative) = (None, None, false);
+    }
+
+    fn add_to_history(self, history: &mut SearchHistory<GatewayId>) {
+        if let Some(gateway) = self.lease.connection.gateway() {
+            history.add_gateway(gateway, self.fault);
         }
     }
 
@@ -81,9 +112,14 @@ impl Candidate {
     }
 
     async fn wait_for_change(&mut self) -> Change {
+        let connection = &self.lease.connection;
         tokio::select! {
+            biased;
             // The pool says when its primary is replaced.
-            () = self.lease.connection.draining(), if !self.is_primary => Change::Closed,
+            () = connection.draining(), if !self.is_primary => Change::Closed,
+            () = connection.wait_for_supersession(), if !self.is_primary && !self.is_superseded => {
+                Change::Superseded
+            }
             Some(()) = OptionFuture::from(self.recovery.as_mut()) => Change::Recovered,
             Ok(()) = self.announcements.changed() => Change::Announced,
         }
@@ -94,8 +130,7 @@ pub(super) struct DialerTask<'a> {
     dialer: &'a Dialer,
     pool: Arc<Pool>,
     candidates: Vec<Candidate>,
-    /// The gateways that have been replaced as candidates in the present round of the search.
-    tried_gateways: Vec<GatewayId>,
+    history: SearchHistory<GatewayId>,
     search: Option<BoxFuture<'static, Option<Lease>>>,
     search_time: Instant,
     search_delay: Duration,
@@ -109,7 +144,7 @@ impl<'a> DialerTask<'a> {
             dialer,
             pool,
             candidates: Vec::new(),
-            tried_gateways: Vec::new(),
+            history: SearchHistory::new(),
             search: None,
             search_time: Instant::now(),
             search_delay: MIN_SEARCH_DELAY,
@@ -117,13 +152,12 @@ impl<'a> DialerTask<'a> {
         }
     }
 
-    /// `faults` has the ID of a connection with each.
-    pub async fn run(mut self, faults: &mut mpsc::Receiver<(u64, Fault)>) -> Infallible {
+    /// `faults` has the ID of a connection with each, and `None` for a success.
+    pub async fn run(mut self, faults: &mut mpsc::Receiver<(u64, Option<Fault>)>) -> Infallible {
         let mut primary = self.pool.primary.subscribe();
         primary.mark_changed();
         loop {
-            let was_pinned = !self.dialer.pins.is_empty();
-            let (retry, needs_search, is_on_primary) = self.publish_selection(was_pinned);
+            let (retry, needs_search) = self.publish_selection();
             let is_searching = self.search.is_some();
             let changes = (self.candidates.iter_mut()).map(|each| each.wait_for_change().boxed());
             let changes = Vec::from_iter(changes);
@@ -140,39 +174,40 @@ impl<'a> DialerTask<'a> {
             tokio::select! {
                 biased;
                 Ok(()) = primary.changed() => self.set_primary(primary.borrow_and_update().clone()),
-                Some((id, fault)) = faults.recv() => self.record_fault(id, fault),
+                Some((id, fault)) = faults.recv() => match fault {
+                    Some(fault) => self.record_fault(id, fault),
+                    None => self.record_success(id),
+                },
                 (change, index) = wait_for_change => self.handle_change(index, change),
                 Some(result) = OptionFuture::from(self.search.as_mut()) => self.end_search(result),
                 () = sleep_until(self.search_time), if needs_search && !is_searching => self.start_search(),
                 Some(()) = OptionFuture::from(retry.map(|(time, _)| sleep_until(time))), if !is_searching => {
-                    let candidate = &mut self.candidates[retry.map_or(0, |(_, index)| index)];
-                    (candidate.fault, candidate.recovery) = (None, None);
+                    self.candidates[retry.map_or(0, |(_, index)| index)].clear_fault();
                 }
                 Some(()) = OptionFuture::from(self.release_time.map(sleep_until)), if !needs_search => {
                     self.release_candidates();
                 }
-                () = self.dialer.pins.wait(), if was_pinned && !is_on_primary => {}
             }
         }
     }
 
-    /// Returns the pending retry, whether a search is needed, and whether the primary is selected.
-    fn publish_selection(&self, is_pinned: bool) -> (Option<(Instant, usize)>, bool, bool) {
+    /// Returns the pending retry, and whether a search is needed.
+    fn publish_selection(&self) -> (Option<(Instant, usize)>, bool) {
         let current_id = self.dialer.get_connection_id();
-        let faults = Vec::from_iter(self.candidates.iter().map(|each| each.fault));
         let candidates = Candidates {
-            faults: &faults,
+            faults: &self.list_faults(),
             primary: self.candidates.iter().position(|each| each.is_primary),
             current: current_id.and_then(|id| self.find_index(id)),
-            is_pinned,
         };
         let index = candidates.select_index();
         (self.dialer).publish_lease(index.map(|index| &self.candidates[index].lease));
-        (
-            candidates.find_retry(),
-            candidates.needs_search(),
-            index == candidates.primary,
-        )
+        (candidates.find_retry(), candidates.needs_search())
+    }
+
+    fn list_faults(&self) -> Vec<Option<Fault>> {
+        let get_fault =
+            |each: &Candidate| each.fault.or(each.is_superseded.then_some(Fault::Diverted));
+        self.candidates.iter().map(get_fault).collect()
     }
 
     fn find_index(&self, id: u64) -> Option<usize> {
@@ -194,6 +229,9 @@ impl<'a> DialerTask<'a> {
             candidate.set_fault(Fault::Diverted, Duration::ZERO, self.dialer);
         }
         self.candidates.insert(0, candidate);
+        if self.candidates.len() > 1 {
+            self.release_time = Some(Instant::now() + RELEASE_DELAY);
+        }
     }
 
     fn record_fault(&mut self, id: u64, fault: Fault) {
@@ -214,17 +252,32 @@ impl<'a> DialerTask<'a> {
         }
     }
 
+    fn record_success(&mut self, id: u64) {
+        for candidate in &mut self.candidates {
+            if candidate.lease.connection.id() == id {
+                if std::mem::take(&mut candidate.is_unconfirmed) {
+                    self.release_time = Some(Instant::now() + RELEASE_DELAY);
+                }
+            } else if std::mem::take(&mut candidate.awaits_alternative) {
+                candidate.start_recovery(candidate.probe_delay, candidate.probe_delay, self.dialer);
+            }
+        }
+    }
+
     fn handle_change(&mut self, index: usize, change: Change) {
         let candidate = &mut self.candidates[index];
         let is_current = self.dialer.get_connection_id() == Some(candidate.lease.connection.id());
         match change {
-            Change::Closed => {
-                self.candidates.remove(index);
+            Change::Closed | Change::Superseded => {
+                candidate.is_superseded = true;
+                if !is_current || matches!(change, Change::Closed) {
+                    self.candidates.remove(index);
+                }
                 self.search_time = Instant::now();
                 return;
             }
             Change::Recovered => {
-                (candidate.fault, candidate.recovery) = (None, None);
+                candidate.clear_fault();
                 candidate.probe_delay = MAX_PROBE_DELAY.min(2 * candidate.probe_delay);
                 self.release_time = Some(Instant::now() + RELEASE_DELAY);
             }
@@ -236,17 +289,19 @@ impl<'a> DialerTask<'a> {
     }
 
     fn start_search(&mut self) {
-        let gateways = self
-            .candidates
-            .iter()
+        let gateways = (self.candidates.iter())
+            .filter(|each| !each.is_superseded || each.fault.is_some())
             .filter_map(|each| each.lease.connection.gateway());
-        let avoided = Vec::from_iter(gateways.chain(self.tried_gateways.iter().copied()));
+        let avoided = Vec::from_iter(gateways.chain(self.history.list_avoided(Instant::now())));
         let pool = Arc::clone(&self.pool);
         self.search = Some(Box::pin(async move { pool.find_detour(&avoided).await }));
     }
 
     fn end_search(&mut self, lease: Option<Lease>) {
         self.search = None;
+        if lease.is_none() && self.history.admit_earliest_refusal(&self.list_faults()) {
+            return self.start_search();
+        }
         let current = self
             .dialer
             .get_connection_id()
@@ -260,16 +315,22 @@ impl<'a> DialerTask<'a> {
             self.search_delay = MAX_SEARCH_DELAY.min(2 * self.search_delay);
         }
         let Some(lease) = lease else {
-            return self.tried_gateways.clear();
+            return self.history.end_round();
         };
         let gateway = lease.connection.gateway();
-        if (self.candidates.iter()).any(|each| each.lease.connection.gateway() == gateway) {
+        let has_gateway = |each: &&mut Candidate| each.lease.connection.gateway() == gateway;
+        if let Some(candidate) = self.candidates.iter_mut().find(has_gateway) {
+            if candidate.is_superseded && candidate.fault.is_none() {
+                *candidate = Candidate::new(lease, false);
+            }
             return;
         }
         let is_spare =
             |index: &usize| !self.candidates[*index].is_primary && Some(*index) != current;
         if is_full && let Some(index) = (0..MAX_CANDIDATE_COUNT).find(is_spare) {
-            (self.tried_gateways).extend(self.candidates.remove(index).lease.connection.gateway());
+            self.candidates
+                .remove(index)
+                .add_to_history(&mut self.history);
         }
         let mut candidate = Candidate::new(lease, false);
         if is_diverted {
@@ -282,17 +343,20 @@ impl<'a> DialerTask<'a> {
     /// Keeps only the primary and the connection in use.
     fn release_candidates(&mut self) {
         let current_id = self.dialer.get_connection_id();
-        (self.candidates)
-            .retain(|each| each.is_primary || Some(each.lease.connection.id()) == current_id);
-        self.tried_gateways.clear();
-        (self.search_time, self.search_delay) = (Instant::now(), MIN_SEARCH_DELAY);
-        self.release_time = match &mut self.candidates[..] {
-            [only] => {
-                only.probe_delay = MIN_PROBE_DELAY;
-                None
-            }
-            // A pinned forward stays on its connection, which a later release then finds unused.
-            _ => Some(Instant::now() + RELEASE_DELAY),
+        let is_unused = |each: &mut Candidate| {
+            !each.is_primary && Some(each.lease.connection.id()) != current_id
         };
+        for candidate in self.candidates.extract_if(.., is_unused) {
+            candidate.add_to_history(&mut self.history);
+        }
+        self.history.end_round();
+        (self.search_time, self.search_delay) = (Instant::now(), MIN_SEARCH_DELAY);
+        self.release_time = None;
+        if let [only] = &mut self.candidates[..]
+            && only.is_primary
+            && !only.is_unconfirmed
+        {
+            (only.probe_delay, self.history) = (MIN_PROBE_DELAY, SearchHistory::new());
+        }
     }
 }

@@ -173,8 +173,8 @@ impl Forward {
         let lease = self.dialer.acquire().await?;
         let (connection, stop) = (&lease.connection, CancellationToken::new());
         let timeout = state.backlog.get_max_age();
-        let stop_when_replaced = async {
-            self.dialer.wait_for_replacement(&lease).await;
+        let stop_when_evicted = async {
+            self.dialer.wait_for_eviction(&lease).await;
             stop.cancel();
             sleep(timeout).await;
         };
@@ -196,7 +196,7 @@ impl Forward {
             result = futures_util::future::try_join(send, receive) => {
                 result.map(drop).inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
             }
-            () = stop_when_replaced => bail!("the gateway did not end the flow within {timeout:?}"),
+            () = stop_when_evicted => bail!("the gateway did not end the flow within {timeout:?}"),
         }
     }
 

@@ -4,11 +4,11 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 
 use anyhow::{Result, ensure};
-use trenza_forward::service::{StateSource, Topic};
+use trenza_forward::service::{StateSource, Topic, Vehicle};
 use trenza_wire::control::{Message, Subject};
 use trenza_wire::protocol::{ControlStream, Stream};
 
-use crate::config::Name;
+use crate::config::{ClassName, Name};
 use crate::gateway::Node;
 use crate::gateway::connectors::ConnectorReporter;
 
@@ -18,15 +18,22 @@ const MAX_SUBSCRIPTION_COUNT: usize = 4;
 
 /// Sends the state of each service to which `vehicle` subscribes, and of its feed, at each change.
 /// It does the same for the connector process that the vehicle has asked about.
-pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<Infallible> {
+pub async fn serve_stream(
+    node: &Node,
+    vehicle: &Vehicle,
+    class: ClassName,
+    stream: Stream,
+) -> Result<Infallible> {
     let mut control = ControlStream::start(stream).await?;
     let (table, connectors) = (&node.services.notices.states, &node.connector_services);
     let (mut subscriber, mut route_changes) =
         (table.create_subscriber(), connectors.watch_changes());
-    let list_subjects =
-        |service: &Name| [None, Some(vehicle)].map(|name| Subject::new(service.as_str(), name));
+    let list_subjects = |service: &Name| {
+        [None, Some(&*vehicle.name)].map(|name| Subject::new(service.as_str(), name))
+    };
     let (mut services, mut sent_states) = (Vec::new(), HashMap::new());
     let mut reporter = ConnectorReporter::new(connectors);
+    let mut refusals = vehicle.connector_refusals.subscribe();
     let mut is_stopping = node.is_stopping.subscribe();
     is_stopping.mark_changed();
     loop {
@@ -36,7 +43,7 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
                 let service = match result? {
                     Message::Subscribe { service } => service,
                     Message::Probe { service } => {
-                        let is_accepting = Some(Box::pin(probe_service(node, vehicle, &service)).await?);
+                        let is_accepting = Some(Box::pin(probe_service(node, vehicle, class, &service)).await?);
                         control.send_message(&Message::ProbeResult { service, is_accepting }).await?;
                         continue;
                     }
@@ -46,7 +53,7 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
                         continue;
                     }
                     message @ (Message::QueryEvents { .. } | Message::Events { .. }) => {
-                        return Box::pin(node.fleet.events.serve_stream(vehicle, control, message)).await;
+                        return Box::pin(node.fleet.events.serve_stream(&vehicle.name, control, message)).await;
                     }
                     _ => continue,
                 };
@@ -69,6 +76,7 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
                     control.send_message(&Message::Stopping).await?;
                 }
             }
+            result = refusals.changed() => result?,
             result = route_changes.changed() => result?,
         }
         for service in &services {
@@ -86,14 +94,23 @@ pub async fn serve_stream(node: &Node, vehicle: &str, stream: Stream) -> Result<
     }
 }
 
-/// A direct service must answer the probe. One behind connectors needs only a connected one.
-async fn probe_service(node: &Node, vehicle: &str, service: &str) -> Result<bool> {
+/// A direct service must answer the probe, and have a socket of `class`. One behind connectors needs only a
+/// connected one.
+async fn probe_service(
+    node: &Node,
+    vehicle: &Vehicle,
+    class: ClassName,
+    service: &str,
+) -> Result<bool> {
     let (name, connectors) = (
         Name::try_from(service.to_owned())?,
         &node.connector_services,
     );
     Ok(match connectors.has_service(&name) {
         true => connectors.select_address(&name, vehicle).is_some(),
-        false => node.services.probe_service(service).await == Some(true),
+        false => {
+            node.services.capacity.has_capacity(class)
+                && node.services.probe_service(service).await == Some(true)
+        }
     })
 }

@@ -1,5 +1,6 @@
 //! One connector address, as the services that use it see it.
 
+use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +9,10 @@ use anyhow::{Context, Result};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
-use trenza_forward::service::StateSource;
-use trenza_wire::connector::{GatewayRequest, RelayHeader};
+use trenza_forward::service::{StateSource, Vehicle};
+use trenza_wire::connector::{Capacity, GatewayRequest, RelayHeader};
 use trenza_wire::control::ConnectorState;
-use trenza_wire::protocol::{InstanceId, Stream};
+use trenza_wire::protocol::{InstanceId, Refusal, Stream};
 use trenza_wire::status::{ConnectionState, RemoteConnectorStatus};
 
 use super::confirmation::Responders;
@@ -25,6 +26,10 @@ const UNLISTED_TIMEOUT: Duration = Duration::from_secs(30);
 /// An upgrading connector also closes the connections that reach it just before it executes the new
 /// program. These are the delays before further attempts.
 const REDIAL_DELAYS_MS: [u64; 4] = [5, 10, 20, 40];
+/// For this long after it has refused a vehicle, a connector is worse for it than any that answers.
+const RECENT_REFUSAL_DURATION: Duration = Duration::from_secs(10);
+/// Until then it is worse than the others in its state. Each return to it delays new connections.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(600);
 
 pub struct Connector {
     monitor: Arc<Monitor>,
@@ -36,9 +41,13 @@ pub struct Connector {
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 pub struct Preference {
     is_responsive: bool,
+    lacks_recent_refusal: bool,
     is_eligible: bool,
     has_service: bool,
+    capacity: Capacity,
     is_listed: bool,
+    /// When it has last refused the vehicle, so that connectors that all do are tried in turn.
+    refusal_time: Reverse<Option<std::time::Instant>>,
     pub is_local: bool,
 }
 
@@ -119,21 +128,30 @@ impl Connector {
     }
 
     /// `None` without a connection.
-    pub fn get_preference(&self, service: &Name) -> Option<Preference> {
+    pub fn get_preference(&self, service: &Name, vehicle: Option<&Vehicle>) -> Option<Preference> {
+        let refusal_time = vehicle
+            .and_then(|each| {
+                each.connector_refusals
+                    .borrow()
+                    .get(&self.address())
+                    .copied()
+            })
+            .filter(|time| time.elapsed() < REFUSAL_LIFETIME);
         self.inspect_state(|state| {
+            let announcement = state.announcement.as_ref()?;
             Some(Preference {
                 is_responsive: !state.is_silent,
+                lacks_recent_refusal: refusal_time
+                    .is_none_or(|time| time.elapsed() >= RECENT_REFUSAL_DURATION),
                 is_eligible: self.monitor.dialer.settings.notices.states.is_eligible(
                     service.as_str(),
                     StateSource::Connector(self.address()),
                     state.probe_results.get(service.as_str()).copied().flatten(),
                 ),
-                has_service: state
-                    .announcement
-                    .as_ref()?
-                    .available_services
-                    .contains(service),
+                has_service: announcement.available_services.contains(service),
+                capacity: announcement.capacity,
                 is_listed: !state.is_unlisted,
+                refusal_time: Reverse(refusal_time),
                 is_local: !state.is_remote,
             })
         })
@@ -193,5 +211,16 @@ impl Connector {
 
     fn inspect_state<T>(&self, inspect: impl FnOnce(&State) -> T) -> T {
         self.monitor.inspect_state(inspect)
+    }
+}
+
+/// Records whether `result`, of a stream to the connector at `address`, is its refusal of the certificate of
+/// `vehicle`. That may be its own fault, such as a wrong clock.
+pub fn check_for_refusal(vehicle: &Vehicle, address: SocketAddr, result: &Result<()>) {
+    if result.as_ref().err().and_then(Refusal::find) == Some(Refusal::Unauthorized) {
+        vehicle.connector_refusals.send_modify(|times| {
+            times.retain(|_, time| time.elapsed() < REFUSAL_LIFETIME);
+            times.insert(address, std::time::Instant::now());
+        });
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use trenza_forward::relay::TrafficCounters;
+use trenza_forward::service::Vehicle;
 use trenza_proto::rank_gateways;
 use trenza_wire::control::{ConnectorReport, ConnectorState};
 use trenza_wire::protocol::{InstanceId, Refusal};
@@ -66,9 +67,9 @@ impl ConnectorService {
 
     /// Chooses the highest-ranked of the connectors that are in the best state. Fails during the
     /// first dial of one that could win, so that the order of the handshakes does not decide.
-    pub fn select_connector(&self, vehicle_name: &str) -> Result<Arc<Connector>, Refusal> {
-        let ranked = self.rank_connectors(vehicle_name);
-        let rate = |index: usize| Some((ranked[index].get_preference(&self.config.name)?, index));
+    pub fn select_connector(&self, vehicle: &Vehicle) -> Result<Arc<Connector>, Refusal> {
+        let (ranked, name) = (self.rank_connectors(&vehicle.name), &self.config.name);
+        let rate = |index: usize| Some((ranked[index].get_preference(name, Some(vehicle))?, index));
         // Of equal elements, `max_by_key` returns the last.
         let best =
             ((0..ranked.len()).rev().filter_map(rate)).max_by_key(|(preference, _)| *preference);
@@ -90,16 +91,17 @@ impl ConnectorService {
             .rank_connectors(vehicle_name)
             .into_iter()
             .nth(index.into()))
-        .filter(|connector| connector.get_preference(&self.config.name).is_some())
+        .filter(|connector| connector.get_preference(&self.config.name, None).is_some())
         .ok_or(Refusal::ConnectorUnreachable)
     }
 
     /// Whether a session that was requested without an index stays on `current`.
-    pub fn keeps_session(&self, current: &Arc<Connector>) -> bool {
+    pub fn keeps_session(&self, vehicle: &Vehicle, current: &Arc<Connector>) -> bool {
         let (connectors, name) = (self.list_connectors(), &self.config.name);
-        let preference = current.get_preference(name);
+        let preference = current.get_preference(name, Some(vehicle));
         connectors.iter().any(|other| Arc::ptr_eq(other, current))
-            && (connectors.iter()).all(|other| other.get_preference(name) <= preference)
+            && (connectors.iter())
+                .all(|other| other.get_preference(name, Some(vehicle)) <= preference)
     }
 
     pub fn find_instance(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
@@ -129,7 +131,7 @@ impl ConnectorService {
     pub fn create_report(&self, instance: InstanceId, is_answer: bool) -> ConnectorReport {
         let state = self.get_state(instance);
         let is_alternative = |connector: &Arc<Connector>| {
-            (connector.get_preference(&self.config.name)).is_some_and(Preference::is_serving)
+            (connector.get_preference(&self.config.name, None)).is_some_and(Preference::is_serving)
         };
         ConnectorReport {
             state,

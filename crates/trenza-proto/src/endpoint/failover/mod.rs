@@ -125,12 +125,14 @@ impl Client {
                 shortfall,
                 next_size_check: now,
                 start_time: now,
-                evidence: self.config.interfaces.iter().map(|_| None).collect(),
+                evidence: Vec::new(),
                 inflow: Default::default(),
                 has_checked_addresses: false,
                 has_answered_check: false,
                 restart_check: RestartCheck::default(),
             });
+            // An interface may have been added since the monitor's start.
+            (monitor.evidence).resize_with(self.config.interfaces.len(), || None);
             self.repeat_interrupted_check(core, &mut monitor);
             let comparison = self.compare_gateways(core, gateway, &mut monitor);
             (core.context.links.peers)

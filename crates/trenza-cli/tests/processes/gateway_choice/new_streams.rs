@@ -1,0 +1,161 @@
+//! Open streams keep their gateway, and have no effect on where new ones start.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
+use toml::toml;
+use trenza_testbed::{Connection, Node, Service, Testbed, Upload};
+
+use super::set_gateways;
+use crate::operations::*;
+use crate::udp_forwarding::{add_udp_forward, bind_socket, receive_datagram};
+use crate::uploads::find_upload_gateway;
+
+/// Opens connections to `service`, which stay open, until one uses another gateway or connector than the
+/// first. `get_node` gives the process whose descriptors they use up.
+pub fn assert_new_connections_leave_full_node(
+    testbed: &Testbed,
+    service: Service,
+    get_node: impl Fn(&Testbed, usize) -> &Node,
+) {
+    let mut open = vec![testbed.connect(0, service).unwrap()];
+    let index = open[0].gateway_index;
+    let process = &get_node(testbed, index).process.as_ref().unwrap().0;
+    let descriptors = fs::read_dir(format!("/proc/{}/fd", process.id())).unwrap();
+    let [current, maximum] = [Some(2 * descriptors.count() as u64); 2];
+    let id = Some(Pid::from_child(process));
+    prlimit(id, Resource::Nofile, Rlimit { current, maximum }).unwrap();
+    wait_until("a connection through the other node", || {
+        open.extend(testbed.connect(0, service));
+        open.last().unwrap().gateway_index != index
+    });
+    for Connection { client, server, .. } in &open {
+        assert_delivery(client, server);
+    }
+}
+
+#[test]
+fn new_connections_leave_a_gateway_without_descriptors() {
+    let testbed = start_clean_testbed(2, 1);
+    assert_new_connections_leave_full_node(&testbed, Service::Records, |testbed, index| {
+        &testbed.gateways[index]
+    });
+}
+
+#[test]
+fn a_renewal_reaches_the_connector_beside_direct_traffic_which_continues() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    testbed.add_connectors(1).unwrap();
+    let [forward, service] = add_udp_forward(&mut testbed, 0, Some(10_000));
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    // Only the connector learns of the revocation.
+    let pki = testbed.directory().join("pki");
+    fs::copy(pki.join("ambulance-001.pem"), pki.join("old.pem")).unwrap();
+    fs::copy(pki.join("ca.crl"), pki.join("stale.crl")).unwrap();
+    for node in [&mut testbed.gateways[0], &mut testbed.agents[0]] {
+        let config = toml! { tls = { revocation_list = "pki/stale.crl" } };
+        node.merge_config(config).unwrap();
+    }
+    testbed.start().unwrap();
+    let exchange_datagram = || {
+        client.send_to(b"sample", forward).unwrap();
+        receive_datagram(&service)
+    };
+    testbed.connect(0, Service::Records).unwrap();
+    let before = exchange_datagram();
+    for arguments in [
+        "issue --role vehicle --name ambulance-001 --renew",
+        "revoke --certificate pki/old.pem",
+    ] {
+        run_successfully(&mut create_cert_command(&testbed, arguments));
+    }
+    wait_until("the renewal and the revocation", || {
+        [&testbed.agents[0], &testbed.connectors[0]]
+            .iter()
+            .all(|node| node.read_log().contains("reloaded the credentials"))
+    });
+    wait_until("a connection with the new certificate", || {
+        testbed.connect(0, Service::Records).is_ok()
+    });
+    assert_eq!(exchange_datagram(), before);
+}
+
+#[test]
+fn a_renamed_agent_uploads_under_its_new_name_beside_a_direct_connection() {
+    let testbed = start_clean_testbed(1, 1);
+    let _direct = testbed.connect(0, Service::Archive).unwrap();
+    let issue = "issue --role vehicle --name ambulance-002";
+    run_successfully(&mut create_cert_command(&testbed, issue));
+    let pki = testbed.directory().join("pki");
+    for extension in ["key", "pem"] {
+        let [new, old] = ["002", "001"].map(|id| pki.join(format!("ambulance-{id}.{extension}")));
+        fs::rename(new, old).unwrap();
+    }
+    wait_until("a file under the new name", || {
+        run_successfully(&mut create_send_command(&testbed, "report", b"report"));
+        (testbed.directory().join("uploads/ambulance-002/report")).exists()
+    });
+}
+
+/// Starts an upload that outlasts the test, and returns once the gateway `index` carries it.
+fn start_long_upload(testbed: &Testbed, index: usize) -> Upload {
+    let upload = Upload::start(testbed, 0, "recording", 128 * MIB).unwrap();
+    wait_for_status(&testbed.gateways[index], "/uploads/active_count", 1);
+    upload
+}
+
+#[test]
+fn a_large_upload_moves_to_a_better_gateway_and_a_udp_flow_stays_until_the_drain() {
+    let mut testbed = create_clean_testbed(2, 1, 8);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, Some(10_000));
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    let [old, new] = [0, 1].map(|index| testbed.network.relay.routes()[index].listen);
+    set_gateways(&mut testbed, [old]);
+    testbed.start().unwrap();
+    let find_source = |testbed: &Testbed| {
+        client.send_to(b"sample", forward).unwrap();
+        let source = receive_datagram(&service).1;
+        let flow_count = &get_status(&testbed.gateways[1])["services"][4]["opened_count"];
+        (source, flow_count != 0)
+    };
+    let (before, _upload) = (find_source(&testbed), start_long_upload(&testbed, 0));
+    set_gateways(&mut testbed, [new]);
+    testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    wait_for_status(&testbed.gateways[1], "/uploads/active_count", 1);
+    assert_eq!(find_source(&testbed), before);
+    testbed.gateways[0].send_signal(Signal::TERM).unwrap();
+    assert_complete_drain(&mut testbed.gateways[0]);
+    assert!(find_source(&testbed).1);
+}
+
+#[test]
+#[ignore = "takes 70 s"]
+fn uploads_and_new_connections_return_to_a_restarted_gateway_once() {
+    let mut testbed = create_clean_testbed(2, 1, 4);
+    testbed.start().unwrap();
+    let index = testbed.find_gateway(0, Service::Records).unwrap();
+    testbed.gateways[index].kill();
+    wait_until("a failover", || {
+        [Service::Monitor, Service::Records]
+            .iter()
+            .all(|service| testbed.find_gateway(0, *service).unwrap() != index)
+    });
+    let open = [Service::Monitor, Service::Records].map(|each| testbed.connect(0, each).unwrap());
+    let _upload = start_long_upload(&testbed, 1 - index);
+    testbed.gateways[index].start().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while get_status(&testbed.gateways[index])["uploads"]["active_count"] == 0 {
+        assert!(Instant::now() < deadline, "the upload has not returned");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    std::thread::sleep(Duration::from_secs(20));
+    assert_eq!(find_upload_gateway(&testbed), index);
+    let uploads = &get_status(&testbed.gateways[index])["uploads"];
+    assert_eq!(uploads["failed_attempt_count"], 0);
+    let new = testbed.connect(0, Service::Records).unwrap();
+    assert_eq!(new.gateway_index, index);
+    for Connection { client, server, .. } in &open {
+        assert_delivery(client, server);
+    }
+}
