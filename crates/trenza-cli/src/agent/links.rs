@@ -7,6 +7,7 @@ mod failure;
 mod usage;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -57,6 +58,9 @@ struct LinkRecord {
     traffic: InterfaceTraffic,
     billing: BillingStatus,
     failure: FailureRecord,
+    /// The transport counts failures for each gateway, and forgets them with that route.
+    failure_count: u64,
+    route_failure_counts: Vec<(SocketAddr, u64)>,
 }
 
 /// The endpoint's configuration of `links`. It gets the rank of each cost, since only their order matters.
@@ -275,10 +279,15 @@ impl Links {
     pub fn describe(&self, link_stats: &[LinkStats]) -> Vec<AgentLinkStatus> {
         let mut state = self.state.lock().unwrap();
         let links = state.links.iter_mut().zip(self.endpoint.interfaces());
-        Vec::from_iter(links.enumerate().map(|(index, (link, interface))| {
-            let is_own = |stats: &LinkStats| usize::from(stats.route.interface.0) == index;
-            link.describe(interface, link_stats, is_own)
-        }))
+        let links = links.zip(self.endpoint.interface_traffic());
+        Vec::from_iter(
+            links
+                .enumerate()
+                .map(|(index, ((link, interface), traffic))| {
+                    let is_own = |stats: &LinkStats| usize::from(stats.route.interface.0) == index;
+                    link.describe(interface, traffic, link_stats, is_own)
+                }),
+        )
     }
 }
 
@@ -300,18 +309,34 @@ impl Link {
     fn describe(
         &mut self,
         interface: InterfaceStatus,
+        traffic: InterfaceTraffic,
         link_stats: &[LinkStats],
         is_own: impl Fn(&LinkStats) -> bool,
     ) -> AgentLinkStatus {
-        let mut link = (link_stats.iter().filter(|stats| is_own(stats)))
-            .max_by_key(|stats| {
-                (
-                    stats.path_count > 0,
-                    !stats.standby,
-                    LinkState::from(stats.health),
-                )
-            })
-            .map_or_else(LinkStatus::default, LinkStatus::from);
+        let own_stats = link_stats.iter().filter(|stats| is_own(stats));
+        let best = own_stats.clone().max_by_key(|stats| {
+            (
+                stats.path_count > 0,
+                !stats.standby,
+                LinkState::from(stats.health),
+            )
+        });
+        let record = &mut self.record;
+        let counts = own_stats.map(|stats| (stats.route.remote, stats.failure_count));
+        let previous = std::mem::replace(&mut record.route_failure_counts, counts.collect());
+        if let Some(best) = best {
+            let counts = previous
+                .into_iter()
+                .filter(|(remote, _)| *remote == best.route.remote);
+            let previous_count = counts.map(|(_, count)| count).max().unwrap_or(0);
+            record.failure_count += best.failure_count.saturating_sub(previous_count);
+        }
+        let mut link = LinkStatus {
+            sent_bytes: traffic.sent_bytes,
+            received_bytes: traffic.received_bytes,
+            failure_count: record.failure_count,
+            ..best.map_or_else(LinkStatus::default, LinkStatus::from)
+        };
         link.backup = self.config.backup;
         if interface.local_addresses.is_empty() {
             link.state = LinkState::Down;

@@ -94,8 +94,8 @@ const LINK: &[Definition<LinkStatus>] = &[
     ("link_rtt_seconds", Gauge, "Smoothed round-trip time", |l| l.rtt_ms / 1000.0),
     ("link_loss_ratio", Gauge, "Share of sent packets that are lost", |l| l.loss_rate.into()),
     ("link_capacity_bytes_per_second", Gauge, "Estimated uplink rate", |l| l.capacity_bits_per_s as f64 / 8.0),
-    ("link_sent_bytes", Counter, "UDP payload sent", |l| l.sent_bytes as f64),
-    ("link_received_bytes", Counter, "UDP payload received", |l| l.received_bytes as f64),
+    ("link_sent_bytes", Counter, "IP bytes sent to all gateways", |l| l.sent_bytes as f64),
+    ("link_received_bytes", Counter, "IP bytes received from all gateways", |l| l.received_bytes as f64),
     ("link_failures", Counter, "Times that the link failed", |l| l.failure_count as f64),
 ];
 

@@ -296,3 +296,29 @@ fn limit_applies_while_usage_cannot_be_saved_and_ignores_earlier_months() {
             .contains("2.00 MB (reached: realtime only)")
     );
 }
+
+#[test]
+fn a_links_counters_grow_through_a_gateways_stop() {
+    let mut testbed = create_testbed(2, 0.0);
+    testbed.start().unwrap();
+    let monitor = testbed.connect(0, Service::Monitor).unwrap();
+    let feed = Feed::start(&monitor.client, &monitor.server, FeedRate::VIDEO).unwrap();
+    wait_until("the feed", || feed.get_report().verified_bytes > 500_000);
+    let read_counters = |testbed: &Testbed| {
+        let status = get_status(&testbed.agents[0]);
+        let links = status["links"].as_array().unwrap().iter();
+        Vec::from_iter(links.flat_map(|link| {
+            ["sent_bytes", "received_bytes", "failure_count"].map(|key| link[key].as_u64().unwrap())
+        }))
+    };
+    let mut previous = read_counters(&testbed);
+    let index = testbed.find_gateway(0, Service::Monitor).unwrap();
+    testbed.gateways[index].kill();
+    for _ in 0..20 {
+        sleep(Duration::from_millis(300));
+        let counters = read_counters(&testbed);
+        let has_grown = (previous.iter().zip(&counters)).all(|(old, new)| old <= new);
+        assert!(has_grown, "{previous:?}, then {counters:?}");
+        previous = counters;
+    }
+}

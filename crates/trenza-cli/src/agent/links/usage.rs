@@ -4,10 +4,12 @@
 //! early. In doubt a byte counts against the limit.
 //!
 //! While the clock is unset, the latest month continues. After a step back, the bytes of later months count in the
-//! present one. A change of `billing_day` moves no recorded bytes.
+//! present one. A month also has the bytes of its recent days, which move to their new month if `billing_day` changes.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use serde::{Deserialize, Serialize};
 use time::{Date, OffsetDateTime};
 use trenza_wire::status::{BillingStatus, LinkUsage, MonthlyUsage};
 
@@ -15,11 +17,38 @@ use crate::config::{LinkConfig, Name};
 
 /// A crash loses the bytes of at most this time. A shorter one would wear a vehicle's flash memory.
 const SAVE_INTERVAL: Duration = Duration::from_secs(60);
+/// The same once links with a limit have carried [`MAX_UNSAVED_LIMITED_BYTES`].
+const LIMITED_SAVE_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_UNSAVED_LIMITED_BYTES: u64 = 1 << 20;
 /// The same while a backup link carries more than probes, or a link has used a part of its limit.
 const METERED_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_UNSAVED_BACKUP_BYTES: u64 = 16 << 10;
 /// A limit costs at most this many further saves a month, one for each such part of it.
 const LIMIT_PART_COUNT: u64 = 200;
+const DAY_S: u64 = 86_400;
+/// Covers the present billing month of any `billing_day`.
+const MAX_DAY_COUNT: usize = 32;
+
+/// The content of `usage.json`, by month and link.
+pub type StoredUsage = BTreeMap<Name, BTreeMap<Name, MonthRecord>>;
+
+#[derive(Clone, Default, Deserialize, Serialize)]
+pub struct MonthRecord {
+    sent_bytes: u64,
+    received_bytes: u64,
+    /// The sent and received bytes of recent days, by the days since 1970. The totals include them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    days: BTreeMap<u64, [u64; 2]>,
+}
+
+impl MonthRecord {
+    fn get_total(&self) -> LinkUsage {
+        LinkUsage {
+            sent_bytes: self.sent_bytes,
+            received_bytes: self.received_bytes,
+        }
+    }
+}
 
 /// The agent's time, as certificates are judged by it.
 #[derive(Clone, Copy)]
@@ -64,16 +93,21 @@ impl BillingMonth {
 }
 
 pub struct UsageMeter {
-    pub months: MonthlyUsage,
+    pub months: StoredUsage,
+    /// The `billing_day` by which each link's days have been assigned to months.
+    billing_days: BTreeMap<Name, u8>,
+    unsaved_limited_bytes: u64,
     save_time: Instant,
     unsaved_backup_bytes: u64,
     has_unsaved_limit_part: bool,
 }
 
 impl UsageMeter {
-    pub fn new(now: Instant, months: MonthlyUsage) -> Self {
+    pub fn new(now: Instant, months: StoredUsage) -> Self {
         Self {
             months,
+            billing_days: BTreeMap::new(),
+            unsaved_limited_bytes: 0,
             save_time: now,
             unsaved_backup_bytes: 0,
             has_unsaved_limit_part: false,
@@ -87,8 +121,20 @@ impl UsageMeter {
         link: &LinkConfig,
         added: LinkUsage,
     ) -> BillingStatus {
+        if self.billing_days.get(&link.name) != Some(&link.billing_day) {
+            self.billing_days
+                .insert(link.name.clone(), link.billing_day);
+            self.reassign_days(link);
+        }
         let month = self.select_month(calendar, link);
-        self.add_to_month(month, &link.name, added);
+        let day = self.select_day(calendar, month, link);
+        let record = self.get_record(month, &link.name);
+        // Release 0.5 has recorded no days.
+        if record.days.is_empty() {
+            (record.days).insert(day, [record.sent_bytes, record.received_bytes]);
+        }
+        self.add_to_month(month, day, &link.name, added);
+        self.remove_old_days(&link.name);
         // A clock that has stepped back over the billing day leaves bytes in the next month.
         let used_bytes = (self.count_month(month, &link.name))
             .saturating_add(self.count_month(BillingMonth(month.0 + 1), &link.name));
@@ -97,6 +143,7 @@ impl UsageMeter {
             self.unsaved_backup_bytes += added_bytes;
         }
         if let Some(limit) = limit_bytes {
+            self.unsaved_limited_bytes += added_bytes;
             let count_parts = |bytes: u64| {
                 u128::from(bytes.min(limit)) * u128::from(LIMIT_PART_COUNT)
                     / u128::from(limit.max(1))
@@ -124,36 +171,109 @@ impl UsageMeter {
         for future in recorded.into_iter().filter(|each| each.0 > month.0 + 1) {
             let links = self.months.get_mut(&future.to_name());
             let usage = links.and_then(|links| links.remove(&link.name));
-            self.add_to_month(month, &link.name, usage.unwrap_or_default());
+            let usage = usage.unwrap_or_default().get_total();
+            self.add_to_month(month, calendar.unix_time_s / DAY_S, &link.name, usage);
             self.months.retain(|_, links| !links.is_empty());
         }
         month
     }
 
-    fn add_to_month(&mut self, month: BillingMonth, link: &Name, added: LinkUsage) {
+    /// While the clock is unset, the latest day of `month` continues.
+    fn select_day(&mut self, calendar: Calendar, month: BillingMonth, link: &LinkConfig) -> u64 {
+        let day = calendar.unix_time_s / DAY_S;
+        if !calendar.is_lower_bound {
+            return day;
+        }
+        let start = month
+            .get_first_date(link.billing_day)
+            .midnight()
+            .assume_utc();
+        let first_day = u64::try_from(start.unix_timestamp()).unwrap_or(0) / DAY_S;
+        let recorded_days = self.get_record(month, &link.name).days.keys().copied();
+        recorded_days.fold(day.max(first_day), u64::max)
+    }
+
+    fn reassign_days(&mut self, link: &LinkConfig) {
+        let select_month =
+            |day: u64| BillingMonth::from_time(day.saturating_mul(DAY_S), link.billing_day);
+        let mut moved_days = Vec::new();
+        for (name, links) in &mut self.months {
+            let Some(record) = links.get_mut(&link.name) else {
+                continue;
+            };
+            let is_moved =
+                |day: &u64, _: &mut _| Some(select_month(*day)) != BillingMonth::parse(name);
+            for (day, [sent_bytes, received_bytes]) in record.days.extract_if(.., is_moved) {
+                record.sent_bytes = record.sent_bytes.saturating_sub(sent_bytes);
+                record.received_bytes = record.received_bytes.saturating_sub(received_bytes);
+                moved_days.push((
+                    day,
+                    LinkUsage {
+                        sent_bytes,
+                        received_bytes,
+                    },
+                ));
+            }
+            if record.days.is_empty() && sum_directions(record.get_total()) == 0 {
+                links.remove(&link.name);
+            }
+        }
+        self.months.retain(|_, links| !links.is_empty());
+        for (day, usage) in moved_days {
+            self.add_to_month(select_month(day), day, &link.name, usage);
+        }
+    }
+
+    fn remove_old_days(&mut self, link: &Name) {
+        let mut remaining_count = MAX_DAY_COUNT;
+        for record in (self.months.values_mut().rev()).filter_map(|links| links.get_mut(link)) {
+            while record.days.len() > remaining_count {
+                record.days.pop_first();
+            }
+            remaining_count -= record.days.len();
+        }
+    }
+
+    fn get_record(&mut self, month: BillingMonth, link: &Name) -> &mut MonthRecord {
         let links = self.months.entry(month.to_name()).or_default();
-        let total = links.entry(link.clone()).or_default();
-        total.sent_bytes = total.sent_bytes.saturating_add(added.sent_bytes);
-        total.received_bytes = total.received_bytes.saturating_add(added.received_bytes);
+        links.entry(link.clone()).or_default()
+    }
+
+    fn add_to_month(&mut self, month: BillingMonth, day: u64, link: &Name, added: LinkUsage) {
+        let record = self.get_record(month, link);
+        let [sent_bytes, received_bytes] = record.days.entry(day).or_default();
+        for (total, bytes) in [
+            (sent_bytes, added.sent_bytes),
+            (received_bytes, added.received_bytes),
+            (&mut record.sent_bytes, added.sent_bytes),
+            (&mut record.received_bytes, added.received_bytes),
+        ] {
+            *total = total.saturating_add(bytes);
+        }
     }
 
     fn count_month(&self, month: BillingMonth, link: &Name) -> u64 {
-        let usage = (self.months.get(&month.to_name())).and_then(|links| links.get(link));
-        usage.copied().map_or(0, sum_directions)
+        let record = (self.months.get(&month.to_name())).and_then(|links| links.get(link));
+        record.map_or(0, |record| sum_directions(record.get_total()))
     }
 
     /// The latest two months, which include each link's present one.
     pub fn get_recent_months(&self) -> MonthlyUsage {
-        let months = self.months.iter().rev().take(2);
-        (months.map(|(month, links)| (month.clone(), links.clone()))).collect()
+        MonthlyUsage::from_iter(self.months.iter().rev().take(2).map(|(month, links)| {
+            let totals = (links.iter()).map(|(link, record)| (link.clone(), record.get_total()));
+            (month.clone(), totals.collect())
+        }))
     }
 
     /// Returns all months if a save is due.
-    pub fn take_unsaved(&mut self, now: Instant) -> Option<MonthlyUsage> {
+    pub fn take_unsaved(&mut self, now: Instant) -> Option<StoredUsage> {
         let is_urgent =
             self.has_unsaved_limit_part || self.unsaved_backup_bytes > MAX_UNSAVED_BACKUP_BYTES;
         let interval = match is_urgent {
             true => METERED_SAVE_INTERVAL,
+            false if self.unsaved_limited_bytes > MAX_UNSAVED_LIMITED_BYTES => {
+                LIMITED_SAVE_INTERVAL
+            }
             false => SAVE_INTERVAL,
         };
         (now - self.save_time >= interval).then(|| {
@@ -175,7 +295,6 @@ mod tests {
     use super::*;
 
     const JANUARY_2027_S: u64 = 1_798_761_600;
-    const DAY_S: u64 = 86_400;
 
     fn create_link(billing_day: u8, limit_bytes: u64) -> LinkConfig {
         let text =
@@ -184,7 +303,7 @@ mod tests {
     }
 
     fn create_meter() -> UsageMeter {
-        UsageMeter::new(Instant::now(), MonthlyUsage::new())
+        UsageMeter::new(Instant::now(), StoredUsage::new())
     }
 
     /// `day` counts from 1 January 2027, and `None` is an unset clock.
@@ -270,9 +389,56 @@ mod tests {
                 let day = rng.random_bool(0.8).then(|| rng.random_range(1..500));
                 assert!(add_on_day(&mut meter, &link, day, 7).used_bytes >= 7);
             }
-            let usages = meter.months.values().map(|links| links[&link.name]);
+            let usages = meter
+                .months
+                .values()
+                .map(|links| links[&link.name].get_total());
             assert_eq!(usages.map(sum_directions).sum::<u64>(), 700, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn any_change_of_the_billing_day_counts_the_days_of_the_new_month() {
+        for seed in 0..100 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (mut meter, mut link) = (create_meter(), create_link(1, 1000));
+            for day in 1..200 {
+                if rng.random_bool(0.1) {
+                    link = create_link(rng.random_range(1..=31), 1000);
+                }
+                if rng.random_bool(0.5) {
+                    let json = serde_json::to_string(&meter.months).unwrap();
+                    meter = UsageMeter::new(Instant::now(), serde_json::from_str(&json).unwrap());
+                }
+                let select_month = |day| {
+                    BillingMonth::from_time(JANUARY_2027_S + (day - 1) * DAY_S, link.billing_day)
+                };
+                let days = (1..=day).filter(|each| select_month(*each) == select_month(day));
+                let status = add_on_day(&mut meter, &link, Some(day), day);
+                assert_eq!(
+                    status.used_bytes,
+                    days.sum::<u64>(),
+                    "seed {seed}, day {day}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn bytes_without_a_day_follow_a_later_change_of_the_billing_day() {
+        let json = r#"{"2026-12":{"a":{"sent_bytes":600,"received_bytes":0}}}"#;
+        let mut meter = UsageMeter::new(Instant::now(), serde_json::from_str(json).unwrap());
+        for billing_day in [11, 1] {
+            let status = add_on_day(&mut meter, &create_link(billing_day, 1000), Some(10), 0);
+            assert_eq!(status.used_bytes, 600);
+        }
+    }
+
+    #[test]
+    fn megabytes_of_a_link_with_a_limit_are_saved_within_10_s() {
+        let (mut meter, link) = (create_meter(), create_link(1, 20_000_000_000));
+        add_on_day(&mut meter, &link, Some(1), 2_000_000);
+        assert!((meter.take_unsaved(meter.save_time + Duration::from_secs(10))).is_some());
     }
 
     #[test]
