@@ -68,6 +68,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }}, or of one of its peers, expires soon."
+      - alert: TrenzaCertificateServerUnreachable
+        expr: trenza_certificate_server_unreachable > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} gets no revocations from its certificate server, and cannot relay renewals."
       - alert: TrenzaInternalErrors
         expr: increase(trenza_internal_errors_total[10m]) > 0
         for: 0s

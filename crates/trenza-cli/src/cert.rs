@@ -5,7 +5,7 @@ mod serve;
 use std::io::{Write, stderr, stdout};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
@@ -15,12 +15,14 @@ use serde::Serialize;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
-use trenza::pki;
+use trenza::{EXPIRY_WARNING_PERIOD, pki};
 use trenza_pki::{
     AuthorityDirectory, Change, Error, IssueRequest, Record, RenewalRequest, TokenRequest,
+    create_directory,
 };
 
 use crate::config::Role;
+use crate::status::describe_expiry;
 
 const DEFAULT_VALIDITY_DAYS: u16 = 825;
 
@@ -127,59 +129,96 @@ struct IssueArguments {
 }
 
 #[derive(Args)]
-#[group(required = true, multiple = false)]
 struct RevokeArguments {
     /// Revoke every certificate that was issued for this name.
-    #[arg(long)]
+    #[arg(
+        long,
+        required_unless_present = "certificate",
+        conflicts_with = "certificate"
+    )]
     name: Option<String>,
+    /// Accept a --name of which the directory has no record, as after a restore.
+    #[arg(long, conflicts_with = "certificate")]
+    unrecorded: bool,
     /// Revoke the certificate in this file, and those that were obtained with it.
     #[arg(long, value_name = "FILE")]
     certificate: Option<PathBuf>,
 }
 
 pub fn run(arguments: &CertArguments) -> Result<()> {
-    if let CertCommand::Init = arguments.command {
-        fs_err::create_dir_all(&arguments.directory)?;
-    }
-    let directory = AuthorityDirectory::open(&arguments.directory);
+    let path = &arguments.directory;
+    let directory = match arguments.command {
+        CertCommand::Init => create_directory(path).and_then(|()| AuthorityDirectory::open(path)),
+        CertCommand::List { .. } | CertCommand::Serve(_) => AuthorityDirectory::open_unlocked(path),
+        _ => AuthorityDirectory::open(path),
+    };
     let mut directory = directory.context("run `trenza cert init` first")?;
     if let Some(path) = &arguments.root_key {
         fs_err::metadata(path).context("--root-key")?;
         directory.set_root_key(path.clone());
     }
-    match &arguments.command {
-        CertCommand::Init => write_pair(&directory, directory.init()?, None),
-        CertCommand::Issue(arguments) => issue_certificate(&directory, arguments),
-        CertCommand::List { json } => list_certificates(&directory, *json),
-        CertCommand::Revoke(arguments) => revoke_certificates(&directory, arguments),
+    let mut output = Output::default();
+    let result = match &arguments.command {
+        CertCommand::Init => write_pair(&directory, directory.init()?, None, &mut output),
+        CertCommand::Issue(arguments) => issue_certificate(&directory, arguments, &mut output),
+        CertCommand::List { json } => list_certificates(&directory, *json, &mut output),
+        CertCommand::Revoke(arguments) => revoke_certificates(&directory, arguments, &mut output),
         CertCommand::Intermediate { validity_days } => {
-            create_intermediate(&directory, *validity_days)
+            create_intermediate(&directory, *validity_days, &mut output)
         }
-        CertCommand::Token(arguments) => create_token(&directory, arguments),
-        CertCommand::Renewal(arguments) => grant_renewal(&directory, arguments),
+        CertCommand::Token(arguments) => create_token(&directory, arguments, &mut output),
+        CertCommand::Renewal(arguments) => grant_renewal(&directory, arguments, &mut output),
         CertCommand::Serve(options) => {
             ensure!(
                 arguments.root_key.is_none(),
                 "--root-key does not apply to `cert serve`; create an intermediate authority"
             );
-            drop(directory);
-            serve::run(&arguments.directory, options)
+            return serve::run(path, options);
         }
+    };
+    let expiry = directory.find_issuer_expiry().ok();
+    drop(directory);
+    let remaining = expiry.map(|time| time.duration_since(SystemTime::now()).unwrap_or_default());
+    if let Some(remaining) = remaining.filter(|each| *each <= EXPIRY_WARNING_PERIOD) {
+        writeln!(
+            output.warnings,
+            "warning: the signing authority {}, with all its certificates; run `trenza cert intermediate`, \
+             and renew them",
+            describe_expiry(remaining.as_secs().cast_signed())
+        )?;
     }
+    stdout().write_all(&output.text)?;
+    stderr().write_all(&output.warnings)?;
+    result
 }
 
-fn create_intermediate(directory: &AuthorityDirectory, validity_days: u16) -> Result<()> {
+/// What a command prints once it has released the directory's lock, since a pager or a terminal may block.
+#[derive(Default)]
+struct Output {
+    text: Vec<u8>,
+    warnings: Vec<u8>,
+}
+
+fn create_intermediate(
+    directory: &AuthorityDirectory,
+    validity_days: u16,
+    output: &mut Output,
+) -> Result<()> {
     let (change, path) =
         directory.create_intermediate(Duration::from_hours(24 * u64::from(validity_days)))?;
     commit_change(change)?;
     Ok(writeln!(
-        stdout(),
+        output.text,
         "wrote {}; keep the root's key offline",
         path.display()
     )?)
 }
 
-fn create_token(directory: &AuthorityDirectory, arguments: &TokenArguments) -> Result<()> {
+fn create_token(
+    directory: &AuthorityDirectory,
+    arguments: &TokenArguments,
+    output: &mut Output,
+) -> Result<()> {
     let request = TokenRequest {
         name: arguments.name.clone(),
         networks: arguments.networks.get_selection(),
@@ -187,10 +226,14 @@ fn create_token(directory: &AuthorityDirectory, arguments: &TokenArguments) -> R
     };
     let (change, token) = directory.create_token(&request).map_err(name_option)?;
     commit_change(change)?;
-    Ok(writeln!(stdout(), "{token}")?)
+    Ok(writeln!(output.text, "{token}")?)
 }
 
-fn grant_renewal(directory: &AuthorityDirectory, arguments: &RenewalArguments) -> Result<()> {
+fn grant_renewal(
+    directory: &AuthorityDirectory,
+    arguments: &RenewalArguments,
+    output: &mut Output,
+) -> Result<()> {
     let request = RenewalRequest {
         name: arguments.name.clone(),
         networks: arguments.networks.get_selection(),
@@ -201,19 +244,23 @@ fn grant_renewal(directory: &AuthorityDirectory, arguments: &RenewalArguments) -
     commit_change(change)?;
     if arguments.late {
         writeln!(
-            stdout(),
+            output.text,
             "allowed one late renewal within {} hours",
             arguments.lifetime_hours
         )?;
     }
     Ok(writeln!(
-        stdout(),
+        output.text,
         "networks from the next renewal: [{}]",
         join_networks(&networks)
     )?)
 }
 
-fn issue_certificate(directory: &AuthorityDirectory, arguments: &IssueArguments) -> Result<()> {
+fn issue_certificate(
+    directory: &AuthorityDirectory,
+    arguments: &IssueArguments,
+    output: &mut Output,
+) -> Result<()> {
     let request = IssueRequest {
         role: match arguments.role {
             Role::Gateway => pki::Role::Gateway,
@@ -226,34 +273,48 @@ fn issue_certificate(directory: &AuthorityDirectory, arguments: &IssueArguments)
         is_renewal: arguments.renew,
     };
     let (change, networks) = directory.issue(&request).map_err(name_option)?;
-    write_pair(directory, change, Some(&request.name))?;
+    write_pair(directory, change, Some(&request.name), output)?;
     if !networks.is_empty() {
-        writeln!(stdout(), "networks: {}", join_networks(&networks))?;
+        writeln!(output.text, "networks: {}", join_networks(&networks))?;
     }
     Ok(())
 }
 
-fn revoke_certificates(directory: &AuthorityDirectory, arguments: &RevokeArguments) -> Result<()> {
+fn revoke_certificates(
+    directory: &AuthorityDirectory,
+    arguments: &RevokeArguments,
+    output: &mut Output,
+) -> Result<()> {
     let revocation = match &arguments.certificate {
         Some(path) => directory.revoke_file(path),
-        None => directory.revoke_name(arguments.name.as_deref().unwrap_or_default()),
+        None => directory.revoke_name(
+            arguments.name.as_deref().unwrap_or_default(),
+            arguments.unrecorded,
+        ),
     };
-    let revocation = revocation.map_err(name_option)?;
+    let revocation = revocation.map_err(|error| match error {
+        Error::UnknownName(_) => anyhow!(
+            "{}; if a restore has lost its record, add --unrecorded",
+            name_option(error)
+        ),
+        _ => name_option(error),
+    })?;
     commit_change(revocation.change)?;
     let (count, path) = (revocation.certificate_count, directory.get_list_path());
     writeln!(
-        stdout(),
+        output.text,
         "revoked {count} certificate(s); without a certificate server, copy {} to every gateway, connector and vehicle",
         path.display()
     )?;
     if revocation.token_count > 0 {
-        writeln!(stdout(), "withdrew {} token(s)", revocation.token_count)?;
+        writeln!(output.text, "withdrew {} token(s)", revocation.token_count)?;
     }
     match revocation.warning {
         Some(error @ Error::OfflineRoot { .. }) => {
             Err(anyhow!("{error}; repeat the command with --root-key FILE"))
         }
-        Some(warning) => Ok(writeln!(stderr(), "warning: {warning}")?),
+        Some(error) if count + revocation.token_count == 0 => Err(error.into()),
+        Some(warning) => Ok(writeln!(output.warnings, "warning: {warning}")?),
         None => Ok(()),
     }
 }
@@ -315,7 +376,11 @@ impl ListEntry {
     }
 }
 
-fn list_certificates(directory: &AuthorityDirectory, is_json: bool) -> Result<()> {
+fn list_certificates(
+    directory: &AuthorityDirectory,
+    is_json: bool,
+    output: &mut Output,
+) -> Result<()> {
     let [authority, _] = directory.get_pair_paths(None);
     fs_err::metadata(authority).context("run `trenza cert init` first")?;
     let (mut entries, mut damaged_count) = (Vec::new(), 0);
@@ -324,7 +389,7 @@ fn list_certificates(directory: &AuthorityDirectory, is_json: bool) -> Result<()
             Ok(record) => entries.push(ListEntry::new(record)?),
             Err(error) => {
                 damaged_count += 1;
-                writeln!(stderr(), "warning: {:#}", anyhow::Error::from(error))?;
+                writeln!(output.warnings, "warning: {:#}", anyhow::Error::from(error))?;
             }
         }
     }
@@ -336,7 +401,7 @@ fn list_certificates(directory: &AuthorityDirectory, is_json: bool) -> Result<()
             .add_rows(entries.iter().map(ListEntry::format_row))
             .trim_fmt(),
     };
-    writeln!(stdout(), "{text}")?;
+    writeln!(output.text, "{text}")?;
     ensure!(
         damaged_count == 0,
         "the list lacks {damaged_count} damaged record(s)"
@@ -348,11 +413,16 @@ fn join_networks(networks: &[IpNet]) -> String {
     Vec::from_iter(networks.iter().map(IpNet::to_string)).join(", ")
 }
 
-fn write_pair(directory: &AuthorityDirectory, change: Change, name: Option<&str>) -> Result<()> {
+fn write_pair(
+    directory: &AuthorityDirectory,
+    change: Change,
+    name: Option<&str>,
+    output: &mut Output,
+) -> Result<()> {
     commit_change(change)?;
     let [certificate, key] = directory.get_pair_paths(name);
     let (certificate, key) = (certificate.display(), key.display());
-    Ok(writeln!(stdout(), "wrote {certificate} and {key}")?)
+    Ok(writeln!(output.text, "wrote {certificate} and {key}")?)
 }
 
 /// From here on the command ignores termination signals, which would leave a new key beside an old certificate.

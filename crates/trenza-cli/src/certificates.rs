@@ -1,8 +1,9 @@
 //! What the daemons do with a certificate server: renewal, and the distribution of revocation lists.
 //!
-//! Invariant: none of it is on the path of any traffic, so the server's absence delays only renewals and lists.
+//! Invariant: the server's absence delays only renewals, lists, and for up to 3 s a gateway's start.
 
 mod check;
+mod late;
 mod lists;
 mod relay;
 mod renewal;

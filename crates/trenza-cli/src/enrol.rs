@@ -13,11 +13,10 @@ use clap::Args;
 use reqwest::Url;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use tokio::net::TcpStream;
-use trenza::PeerIdentity;
+use trenza::{CredentialFiles, PeerIdentity};
 use trenza_pki::est::{Client, Enrolment, VehicleKey};
-use trenza_pki::{Change, PRIVATE_MODE, PUBLIC_MODE, Token};
-use trenza_proto::tls::{encode_pem_sections, encode_revocation_lists};
+use trenza_pki::{Change, PRIVATE_MODE, PUBLIC_MODE, Token, create_directory};
+use trenza_proto::tls::{RevocationBundle, encode_pem_sections, encode_revocation_lists};
 
 use crate::check::check_credentials;
 use crate::config::{AgentConfig, Config, ConfigArgument, Role, TlsFiles};
@@ -77,13 +76,18 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
         }
     }
     for path in [&files.ca, &files.certificate, &files.private_key] {
-        fs_err::create_dir_all(path.parent().unwrap_or(Path::new("")))?;
+        create_directory(
+            path.parent()
+                .filter(|each| *each != "")
+                .unwrap_or(Path::new(".")),
+        )?;
     }
     let key = VehicleKey::load_or_create(&pending_path, "")?;
+    let known = read_known_lists(&config);
     let enrol = async {
-        let socket = TcpStream::connect(&trenza::resolve_host(&address).await?[..]).await?;
+        let socket = crate::routing::connect_for_enrolment(&config, &address).await?;
         socket.set_nodelay(true)?;
-        anyhow::Ok(Client::enrol(socket, &token, &key).await?)
+        anyhow::Ok(Client::enrol(socket, &token, known, &key).await?)
     };
     let result = tokio::time::timeout(ENROLMENT_TIMEOUT, enrol)
         .await
@@ -100,6 +104,18 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
         "enrolled as {name}; wrote {certificate_path} and {}",
         files.private_key.display()
     )?)
+}
+
+/// The lists that an operator has installed or that gateways have sent. A new vehicle has none.
+fn read_known_lists(config: &AgentConfig) -> RevocationBundle {
+    let mut known = CredentialFiles::read_received_revocations(&config.state_directory);
+    let installed = config.tls.revocation_list.iter();
+    (known.lists).extend(
+        installed
+            .flat_map(|path| CredentialFiles::read_revocation_lists(path))
+            .flatten(),
+    );
+    known
 }
 
 /// Gives the installed key to the agent's user, and then removes the sign of an unfinished run.

@@ -148,6 +148,7 @@ async fn serve(
             credentials,
             &fleet,
             &store_claims,
+            &certificates,
             cluster_runtime.clone(),
         ),
         fleet: Arc::clone(&fleet),
@@ -166,12 +167,12 @@ async fn serve(
     node.replace_services(&config);
     let handler_node = Arc::clone(&node);
     let endpoint = Endpoint::server_with_handler(server_config, {
-        move |connection| connection::serve(Arc::clone(&handler_node), connection)
+        move |connection| serve_connection(Arc::clone(&handler_node), connection)
     })?;
     tokio::spawn(publish_credentials(endpoint.watch_credentials(), publisher));
     tokio::spawn(monitor_connectors(endpoint.clone(), connector_channels));
-    tokio::spawn(certificates.poll_server(endpoint.clone()));
     node.cluster.start(&endpoint);
+    (certificates.start(&endpoint, node.cluster.wait_for_first_polls())).await;
     monitor_credentials(
         &endpoint,
         &config.tls,
@@ -221,6 +222,14 @@ async fn serve(
         gateway.node.closed_connections.save_records()
     );
     Ok(())
+}
+
+async fn serve_connection(node: Arc<Node>, connection: trenza::Connection) {
+    // Nodes that start together must answer each other.
+    let is_peer = (connection.peer_identity()).is_some_and(|each| node.cluster.is_peer(&each));
+    if is_peer || Box::pin(node.certificates.admit_vehicle(&connection)).await {
+        connection::serve(node, connection).await;
+    }
 }
 
 async fn publish_credentials(

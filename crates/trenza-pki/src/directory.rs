@@ -5,6 +5,9 @@
 //! earlier one with its name or one of its addresses.
 
 mod enrolment;
+mod lists;
+#[cfg(test)]
+mod model_tests;
 mod revocation;
 
 use std::collections::BTreeSet;
@@ -16,7 +19,7 @@ use ipnet::IpNet;
 use rustls::pki_types::UnixTime;
 use trenza::PeerIdentity;
 use trenza::pki::{Authority, CLOCK_TOLERANCE, PkiError, Role};
-use trenza_proto::tls::{encode_pem_sections, encode_revocation_lists};
+use trenza_proto::tls::{Lineage, encode_pem_sections, encode_revocation_lists};
 
 use self::enrolment::generate_record_id;
 pub use self::enrolment::{RenewalRequest, TokenRequest};
@@ -26,9 +29,9 @@ use crate::files::{
     read_lists,
 };
 use crate::grants::Assignment;
-use crate::inventory::RevokedSet;
+use crate::inventory::{INTERMEDIATE_DIRECTORY, RevokedSet, list_ancestry};
 use crate::networks::{encode_uri, overlaps, validate_networks};
-use crate::signers::{INTERMEDIATE_DIRECTORY, Issuer, Signers};
+use crate::signers::{Issuer, Signers};
 use crate::{Change, Error, Record};
 
 const AUTHORITY_NAME: &str = "ca";
@@ -39,7 +42,7 @@ const ISSUED_DIRECTORY: &str = "issued";
 pub struct AuthorityDirectory {
     path: PathBuf,
     root_key_path: Option<PathBuf>,
-    _lock: fs_err::File,
+    _lock: Option<fs_err::File>,
 }
 
 /// What [`AuthorityDirectory::issue`] is to issue.
@@ -68,6 +71,16 @@ impl AuthorityDirectory {
         Self::open_with(path, fs_err::File::lock_shared)
     }
 
+    /// For reading only. It waits for nobody and delays nobody; each file is replaced atomically.
+    pub fn open_unlocked(path: &Path) -> Result<Self, Error> {
+        fs_err::metadata(path)?;
+        Ok(Self {
+            path: path.to_owned(),
+            root_key_path: None,
+            _lock: None,
+        })
+    }
+
     fn open_with(
         path: &Path,
         acquire_lock: fn(&fs_err::File) -> std::io::Result<()>,
@@ -81,7 +94,7 @@ impl AuthorityDirectory {
         Ok(Self {
             path: path.to_owned(),
             root_key_path: None,
-            _lock: lock,
+            _lock: Some(lock),
         })
     }
 
@@ -125,10 +138,8 @@ impl AuthorityDirectory {
             let text = certificate + &encode_pem_sections("CERTIFICATE", &signers.anchors[1..]);
             change.stage_file(self.build_path(AUTHORITY_NAME, "pem"), &text, PUBLIC_MODE)?;
         }
-        let earlier = signers
-            .intermediates
-            .into_iter()
-            .flat_map(|(path, _)| Record::read(path, &RevokedSet::default()));
+        let paths = list_entries(&self.path.join(INTERMEDIATE_DIRECTORY))?.into_iter();
+        let earlier = paths.flat_map(|path| Record::read(path, &RevokedSet::default()));
         let mut period =
             compute_validity(&Vec::from_iter(earlier), &Assignment::default(), validity)?;
         let root_expiry = PeerIdentity::new(vec![root.certificate().clone()]).not_after;
@@ -162,7 +173,9 @@ impl AuthorityDirectory {
         let own = self.read_own_records(name, &RevokedSet::default())?;
         let assignment = self.reserve_networks(name, select_networks(request, &own)?)?;
         let period = compute_validity(&own, &assignment, request.validity)?;
-        let uris = Vec::from_iter(assignment.networks.iter().map(encode_uri));
+        // A damaged list must not prevent a gateway's renewal.
+        let revoked = RevokedSet::read(&self.get_list_path()).unwrap_or_default();
+        let uris = list_uris(&assignment, &Lineage::new(revoked.compute_generation(name)));
         let issued = (issuer.authority).issue_with_uris(request.role, name, period, &uris)?;
 
         let mut change = Change::default();
@@ -178,9 +191,17 @@ impl AuthorityDirectory {
         Ok((change, assignment.networks))
     }
 
+    /// When the authority that signs now expires, and with it everything that it has signed.
+    pub fn find_issuer_expiry(&self) -> Result<SystemTime, Error> {
+        Ok(self.load_issuer()?.find_expiry())
+    }
+
     /// Every certificate, by name and then from the oldest, with an error for each damaged record.
     pub fn list(&self) -> Result<Vec<Result<Record, Error>>, Error> {
-        let revoked = RevokedSet::read(&self.get_list_path())?;
+        self.list_with(&RevokedSet::read(&self.get_list_path())?)
+    }
+
+    fn list_with(&self, revoked: &RevokedSet) -> Result<Vec<Result<Record, Error>>, Error> {
         let mut names = BTreeSet::new();
         for path in list_entries(&self.path.join(ISSUED_DIRECTORY))? {
             names.extend(
@@ -199,7 +220,7 @@ impl AuthorityDirectory {
         for name in names.iter().filter_map(|name| name.to_str()) {
             let start = records.len();
             let paths = self.list_paths(name)?.into_iter();
-            records.extend(paths.map(|path| Record::read(path, &revoked)));
+            records.extend(paths.map(|path| Record::read(path, revoked)));
             records[start..]
                 .sort_by_key(|record| record.as_ref().ok().map(|record| record.not_before));
         }
@@ -245,22 +266,28 @@ impl AuthorityDirectory {
         if networks.is_empty() {
             return Ok(holders);
         }
-        for record in self.list()? {
-            // A damaged record may hold any network.
-            let record = record?;
-            let overlap = find_overlap(networks, &record.networks);
-            match overlap.filter(|_| record.name != name) {
-                Some((network, other_network)) if record.is_in_force(now) => {
-                    return Err(Error::Overlap {
-                        network,
-                        other_network,
-                        other_name: record.name,
-                        path: record.path,
-                    });
-                }
-                Some(_) => holders.push(record),
-                None => {}
+        // A damaged record may hold any network.
+        let records = self.list()?.into_iter().collect::<Result<Vec<_>, _>>()?;
+        for record in records.iter().filter(|record| record.name != name) {
+            let Some((network, other_network)) = find_overlap(networks, &record.networks) else {
+                continue;
+            };
+            if record.is_in_force(now) {
+                let has_renewal = (records.iter()).any(|other| {
+                    other.name == record.name
+                        && other.is_in_force(now)
+                        && (list_ancestry(&other.serial_number, &records).skip(1))
+                            .any(|ancestor| ancestor.path == record.path)
+                });
+                return Err(Error::Overlap {
+                    network,
+                    other_network,
+                    other_name: record.name.clone(),
+                    path: record.path.clone(),
+                    has_renewal,
+                });
             }
+            holders.push(record.clone());
         }
         Ok(holders)
     }
@@ -377,6 +404,10 @@ fn select_networks(request: &IssueRequest, earlier: &[Record]) -> Result<Vec<IpN
     }
     validate_networks(&networks)?;
     Ok(networks)
+}
+
+fn list_uris(assignment: &Assignment, lineage: &Lineage) -> Vec<String> {
+    Vec::from_iter((assignment.networks.iter().map(encode_uri)).chain([lineage.to_uri()]))
 }
 
 fn check_name(role: Role, name: &str) -> Result<(), Error> {

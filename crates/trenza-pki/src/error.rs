@@ -8,6 +8,10 @@ use trenza::pki::PkiError;
 
 use crate::NetworkError;
 
+/// A revocation includes the renewals, so the vehicle needs a certificate that is none.
+const RENEWED_HOLDER_ADVICE: &str = "enrol that vehicle with a new token, and only then revoke its earlier \
+    certificate with all renewals of it:";
+
 /// Why an authority's directory refused or failed a request.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -23,7 +27,7 @@ pub enum Error {
     UnknownName(String),
     #[error(
         "an earlier authority issued {count} certificate(s) for name {name:?}, which stay valid while a ca file \
-         has that authority"
+         has that authority; revoke the name with that authority's key too"
     )]
     EarlierAuthority { name: String, count: usize },
     #[error(
@@ -61,8 +65,8 @@ pub enum Error {
     #[error("network {0} needs the role vehicle")]
     NetworkWithoutVehicle(IpNet),
     #[error(
-        "network {network} overlaps {other_network} of vehicle {other_name:?}; choose another network, or first \
-         revoke {}",
+        "network {network} overlaps {other_network} of vehicle {other_name:?}; choose another network, or {} {}",
+        if *has_renewal { RENEWED_HOLDER_ADVICE } else { "end that certificate's access: first revoke" },
         path.display()
     )]
     Overlap {
@@ -70,6 +74,8 @@ pub enum Error {
         other_network: IpNet,
         other_name: String,
         path: PathBuf,
+        /// Whether a certificate in force was obtained with the one at `path`.
+        has_renewal: bool,
     },
     #[error("invalid authority in {}", .0.display())]
     InvalidAuthority(PathBuf, #[source] PkiError),
@@ -106,7 +112,13 @@ pub enum Denial {
     UsedToken,
     #[error("the body is not a base64 PKCS #10 request with a valid signature")]
     MalformedRequest,
-    #[error("the request's key has an unsupported algorithm")]
+    #[error(
+        "the request's signature algorithm {0} is unsupported with this key and these parameters; use P-256 with SHA-256"
+    )]
+    UnsupportedSignature(String),
+    #[error("only a gateway may send revocation lists, as PEM")]
+    InvalidLists,
+    #[error("the request's key has an unsupported algorithm or size; use P-256")]
     UnsupportedKey,
     #[error("the TLS client certificate is not a valid one of a vehicle: {0}")]
     Certificate(rustls::Error),

@@ -92,7 +92,7 @@ pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
 }
 
 /// Creates the directory durably, unless it exists.
-pub(crate) fn create_directory(path: &Path) -> Result<(), Error> {
+pub fn create_directory(path: &Path) -> Result<(), Error> {
     if !path.is_dir() {
         create_directory(get_directory(path))?;
         fs_err::create_dir_all(path)?;

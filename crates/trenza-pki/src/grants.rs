@@ -28,6 +28,8 @@ pub(crate) struct TokenGrant {
     pub name: String,
     pub expiry_s: u64,
     pub assignment: Assignment,
+    /// That of the certificate's [`Lineage`](trenza_proto::tls::Lineage). Release 0.5 wrote none.
+    pub generation: Option<u64>,
 }
 
 #[derive(Default, Deserialize, Serialize)]

@@ -1,18 +1,22 @@
 //! What the files of an authority's directory say about each certificate.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ipnet::IpNet;
-use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use trenza::PeerIdentity;
 use trenza::pki::{self, Role};
+use trenza_proto::tls::{Lineage, LineageRevocations};
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::Error;
-use crate::files::{read_certificate, read_lists};
+use crate::files::{list_entries, read_certificate, read_certificates, read_lists};
 use crate::networks::read_networks;
+
+/// Holds `<random>.pem`, with a certificate and its key, for each intermediate authority.
+pub(crate) const INTERMEDIATE_DIRECTORY: &str = "intermediates";
 
 /// Begins the line of explanatory text (RFC 7468 section 5.2) before a renewed certificate. The serial number
 /// of the certificate that obtained it follows, and then the Unix time of the renewal.
@@ -34,52 +38,109 @@ pub struct Record {
     pub serial_number: String,
     /// When it becomes valid.
     pub not_before: UnixTime,
-    /// When it expires.
+    /// When it or its intermediate authority expires.
     pub not_after: UnixTime,
-    /// Whether the directory's revocation lists have it.
+    /// Whether a peer with the directory's revocation lists refuses it.
     pub is_revoked: bool,
     /// The serial number of the certificate with which its owner obtained it from the server.
     pub obtained_with: Option<String>,
     /// When that was.
     pub renewal_time: Option<UnixTime>,
+    /// Whether the lists have its own serial number.
+    pub(crate) is_listed: bool,
+    pub(crate) lineage: Lineage,
 }
 
-/// The encoded issuer and serial number of each revoked certificate.
+/// The entries of the directory's lists, by the encoded name of their issuer.
 #[derive(Default)]
-pub(crate) struct RevokedSet(HashSet<(Vec<u8>, Vec<u8>)>);
+pub(crate) struct RevokedSet {
+    serial_numbers: HashSet<(Vec<u8>, Vec<u8>)>,
+    lineages: HashMap<Vec<u8>, LineageRevocations>,
+}
 
 impl RevokedSet {
-    /// An absent file revokes nothing.
-    pub fn read(path: &Path) -> Result<Self, Error> {
-        let mut entries = HashSet::new();
-        if fs_err::exists(path)? {
-            for der in read_lists(path)? {
-                // A list that cannot be parsed releases no network.
-                if let Ok((_, list)) = CertificateRevocationList::from_der(&der) {
-                    let issuer = list.issuer().as_raw();
-                    let serials = list.iter_revoked_certificates().map(|entry| entry.serial());
-                    entries.extend(serials.map(|serial| (issuer.to_vec(), serial.to_bytes_be())));
+    /// An absent file at `list_path` revokes nothing.
+    pub fn read(list_path: &Path) -> Result<Self, Error> {
+        match fs_err::exists(list_path)? {
+            true => Self::from_lists(&read_lists(list_path)?, list_path),
+            false => Ok(Self::default()),
+        }
+    }
+
+    /// `lists` are meant for the directory's file at `list_path`.
+    pub fn from_lists(
+        lists: &[CertificateRevocationListDer<'_>],
+        list_path: &Path,
+    ) -> Result<Self, Error> {
+        let mut set = Self::default();
+        // A list that cannot be parsed releases no network.
+        for (_, list) in (lists.iter()).flat_map(|der| CertificateRevocationList::from_der(der)) {
+            let issuer = list.issuer().as_raw();
+            let lineages = set.lineages.entry(issuer.to_vec()).or_default();
+            for entry in list.iter_revoked_certificates() {
+                if !lineages.insert_entry(entry.raw_serial()) {
+                    (set.serial_numbers).insert((issuer.to_vec(), entry.serial().to_bytes_be()));
                 }
             }
         }
-        Ok(Self(entries))
+        // Whoever has stolen the key of an intermediate authority must not bar names beyond its revocation.
+        let paths = list_entries(&list_path.with_file_name(INTERMEDIATE_DIRECTORY))?;
+        for certificate in paths.iter().flat_map(|path| read_certificate(path)) {
+            if let Ok((_, parsed)) = X509Certificate::from_der(&certificate)
+                && set.lists_certificate(&certificate)
+            {
+                set.lineages.remove(parsed.subject().as_raw());
+            }
+        }
+        Ok(set)
+    }
+
+    /// Whether the lists have the serial number of `certificate`.
+    pub fn lists_certificate(&self, certificate: &CertificateDer<'_>) -> bool {
+        X509Certificate::from_der(certificate).is_ok_and(|(_, parsed)| {
+            let issuer = parsed.issuer().as_raw().to_vec();
+            (self.serial_numbers).contains(&(issuer, parsed.serial.to_bytes_be()))
+        })
+    }
+
+    /// Whether any of the directory's authorities has revoked `lineage`, although peers may still accept
+    /// a certificate of it that another has signed.
+    pub fn bars_lineage(&self, name: &str, lineage: &Lineage) -> bool {
+        (self.lineages.values()).any(|each| each.revokes_lineage(name, lineage))
+    }
+
+    /// The first generation of `name` that no authority has revoked.
+    pub fn get_min_generation(&self, name: &str) -> u64 {
+        let generations = self.lineages.values();
+        (generations.map(|each| each.get_min_generation(name))).fold(0, u64::max)
+    }
+
+    /// The generation of an operator's grant for `name`, which follows the revocations whatever their clocks.
+    pub fn compute_generation(&self, name: &str) -> u64 {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        (now.as_micros() as u64).max(self.get_min_generation(name))
+    }
+
+    fn revokes_chain(&self, identity: &PeerIdentity, lineage: &Lineage) -> bool {
+        let parsed = (identity.certificates.iter()).flat_map(|der| X509Certificate::from_der(der));
+        (identity.certificates.iter()).any(|der| self.lists_certificate(der))
+            || (parsed.filter_map(|(_, parsed)| self.lineages.get(parsed.issuer().as_raw())))
+                .any(|each| each.revokes_lineage(identity.name(), lineage))
     }
 }
 
 impl Record {
     pub(crate) fn read(path: PathBuf, revoked: &RevokedSet) -> Result<Self, Error> {
-        let identity = PeerIdentity::new(vec![read_certificate(&path)?]);
+        let identity = PeerIdentity::new(read_certificates(&path)?);
+        let certificate = &identity.certificates[0];
         let parse = || {
-            let (_, parsed) = X509Certificate::from_der(&identity.certificates[0]).ok()?;
-            Some((read_networks(&parsed).ok()?, parsed))
+            let (_, parsed) = X509Certificate::from_der(certificate).ok()?;
+            let lineage = Lineage::from_certificate(certificate)?;
+            Some((read_networks(&parsed).ok()?, lineage, parsed))
         };
-        let Some((networks, parsed)) = parse() else {
+        let Some((networks, lineage, parsed)) = parse() else {
             return Err(Error::InvalidCertificate(path));
         };
-        let entry = (
-            parsed.issuer().as_raw().to_vec(),
-            parsed.serial.to_bytes_be(),
-        );
         let text = fs_err::read_to_string(&path)?;
         let origin = text
             .lines()
@@ -92,12 +153,14 @@ impl Record {
                 .map(|time_s| UnixTime::since_unix_epoch(Duration::from_secs(time_s))),
             path,
             name: identity.name().to_owned(),
-            role: pki::find_role(&identity.certificates[0]),
+            role: pki::find_role(certificate),
             networks,
             serial_number: format!("{:X}", parsed.serial),
             not_before: identity.find_not_before(),
             not_after: identity.not_after,
-            is_revoked: revoked.0.contains(&entry),
+            is_revoked: revoked.revokes_chain(&identity, &lineage),
+            is_listed: revoked.lists_certificate(certificate),
+            lineage,
         })
     }
 
@@ -105,6 +168,19 @@ impl Record {
     pub fn is_in_force(&self, time: UnixTime) -> bool {
         !self.is_revoked && self.not_after >= time
     }
+}
+
+/// The record of `serial_number` among `records`, if any, and then those through which it was obtained.
+pub(crate) fn list_ancestry<'a>(
+    serial_number: &str,
+    records: &'a [Record],
+) -> impl Iterator<Item = &'a Record> + use<'a> {
+    let find_record =
+        |serial_number: &str| (records.iter()).find(|each| each.serial_number == serial_number);
+    std::iter::successors(find_record(serial_number), move |record| {
+        find_record(record.obtained_with.as_deref()?)
+    })
+    .take(records.len())
 }
 
 pub(crate) fn encode_origin(serial_number: &str) -> String {

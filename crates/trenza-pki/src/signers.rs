@@ -9,19 +9,18 @@ use trenza::pki::Authority;
 use trenza_proto::tls::{encode_pem_sections, is_self_signed};
 
 use crate::files::{is_pem_file, list_entries, read_certificates};
-use crate::inventory::RevokedSet;
+use crate::inventory::{INTERMEDIATE_DIRECTORY, RevokedSet};
 use crate::{Error, Record};
 
-/// Holds `<random>.pem`, with a certificate and its key, for each intermediate authority.
-pub(crate) const INTERMEDIATE_DIRECTORY: &str = "intermediates";
-
 pub(crate) struct Signers {
-    /// The certificates of `ca.pem`, the directory's root first.
+    /// The certificates of `ca.pem`, the directory's root first, whatever the file's order.
     pub anchors: Vec<CertificateDer<'static>>,
     root_key_path: PathBuf,
     directory: PathBuf,
     /// From the oldest, each with its file.
     pub intermediates: Vec<(PathBuf, Authority)>,
+    /// Those of a replaced root. They only revoke.
+    pub earlier_intermediates: Vec<Authority>,
 }
 
 /// The authority that signs new certificates.
@@ -47,7 +46,7 @@ impl Issuer {
 
 impl Signers {
     pub fn load(directory: &Path, root_key_path: PathBuf) -> Result<Self, Error> {
-        let anchors = read_certificates(&directory.join("ca.pem"))?;
+        let mut anchors = read_certificates(&directory.join("ca.pem"))?;
         let mut intermediates = Vec::new();
         for path in list_entries(&directory.join(INTERMEDIATE_DIRECTORY))? {
             if is_pem_file(&path) {
@@ -59,12 +58,25 @@ impl Signers {
                 intermediates.push((path, authority));
             }
         }
-        // One of a replaced root signs nothing that the present root's peers accept.
-        intermediates.retain(|(_, authority)| is_issuer(&anchors[0], authority.certificate()));
         intermediates.sort_by_cached_key(|(_, authority)| {
             PeerIdentity::new(vec![authority.certificate().clone()]).find_not_before()
         });
+        // During a replacement, the file has two roots. The key decides, or else the newest intermediate authority.
+        let key =
+            (anchors.len() > 1).then(|| fs_err::read_to_string(&root_key_path).unwrap_or_default());
+        let has_key = |anchor: &CertificateDer<'_>| {
+            let certificate = encode_pem_sections("CERTIFICATE", &[anchor]);
+            (key.as_ref()).is_some_and(|key| Authority::from_pem(&certificate, key).is_ok())
+        };
+        let root_index = anchors.iter().position(has_key).or_else(|| {
+            let (_, newest) = intermediates.last()?;
+            (anchors.iter()).position(|anchor| is_issuer(anchor, newest.certificate()))
+        });
+        anchors[..=root_index.unwrap_or(0)].rotate_right(1);
+        let earlier =
+            intermediates.extract_if(.., |(_, each)| !is_issuer(&anchors[0], each.certificate()));
         Ok(Self {
+            earlier_intermediates: earlier.map(|(_, authority)| authority).collect(),
             anchors,
             root_key_path,
             directory: directory.to_owned(),
@@ -115,10 +127,9 @@ impl Signers {
     }
 
     pub fn list_intermediate_certificates(&self) -> Vec<CertificateDer<'static>> {
+        let own = self.intermediates.iter().map(|(_, authority)| authority);
         Vec::from_iter(
-            self.intermediates
-                .iter()
-                .map(|(_, authority)| authority.certificate().clone()),
+            (own.chain(&self.earlier_intermediates)).map(|each| each.certificate().clone()),
         )
     }
 }

@@ -1,4 +1,5 @@
-//! The text that lets one vehicle enrol: `trenza1.<pin>.<secret>`, both in hexadecimal.
+//! The text that lets one vehicle enrol: `trenza1.<pin>.<secret>`, followed by `.<exclusion>` for each revoked
+//! intermediate authority. All are in hexadecimal.
 
 use std::fmt;
 use std::str::FromStr;
@@ -16,13 +17,22 @@ const PREFIX: &str = "trenza1.";
 pub struct Token {
     pin: [u8; 32],
     secret: [u8; 16],
+    /// The start of that hash for each revoked intermediate authority, since a new vehicle has no revocation list.
+    exclusions: Vec<[u8; 8]>,
 }
 
 impl Token {
-    pub(crate) fn generate(root: &CertificateDer<'_>) -> Option<Self> {
+    pub(crate) fn generate(
+        root: &CertificateDer<'_>,
+        excluded: &[CertificateDer<'_>],
+    ) -> Option<Self> {
         Some(Self {
             pin: hash_public_key(root)?,
             secret: rand::random(),
+            exclusions: excluded
+                .iter()
+                .map(compute_exclusion)
+                .collect::<Option<_>>()?,
         })
     }
 
@@ -35,6 +45,15 @@ impl Token {
     pub fn pins(&self, certificate: &CertificateDer<'_>) -> bool {
         hash_public_key(certificate) == Some(self.pin)
     }
+
+    /// Whether `certificate` has the key of an intermediate authority that was revoked before the token was made.
+    pub(crate) fn excludes(&self, certificate: &CertificateDer<'_>) -> bool {
+        compute_exclusion(certificate).is_some_and(|hash| self.exclusions.contains(&hash))
+    }
+}
+
+fn compute_exclusion(certificate: &CertificateDer<'_>) -> Option<[u8; 8]> {
+    hash_public_key(certificate)?.first_chunk().copied()
 }
 
 fn hash_public_key(certificate: &CertificateDer<'_>) -> Option<[u8; 32]> {
@@ -49,7 +68,8 @@ impl fmt::Display for Token {
             "{PREFIX}{}.{}",
             hex::encode(self.pin),
             hex::encode(self.secret)
-        )
+        )?;
+        (self.exclusions.iter()).try_for_each(|hash| write!(formatter, ".{}", hex::encode(hash)))
     }
 }
 
@@ -65,10 +85,13 @@ impl FromStr for Token {
     fn from_str(text: &str) -> Result<Self, Error> {
         let parse = || {
             let text = text.trim_start_matches('\u{feff}').trim();
-            let (pin, secret) = text.strip_prefix(PREFIX)?.split_once('.')?;
+            let mut fields = text.strip_prefix(PREFIX)?.split('.');
             Some(Self {
-                pin: hex::FromHex::from_hex(pin).ok()?,
-                secret: hex::FromHex::from_hex(secret).ok()?,
+                pin: hex::FromHex::from_hex(fields.next()?).ok()?,
+                secret: hex::FromHex::from_hex(fields.next()?).ok()?,
+                exclusions: fields
+                    .map(|field| hex::FromHex::from_hex(field).ok())
+                    .collect::<Option<_>>()?,
             })
         };
         parse().ok_or(Error::MalformedToken)

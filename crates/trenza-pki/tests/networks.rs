@@ -124,7 +124,7 @@ fn a_revoked_vehicle_cannot_renew_a_network_that_another_has_now() {
     fixture.assign("a", &["10.64.0.0/28"]).unwrap();
     fixture
         .directory
-        .revoke_name("a")
+        .revoke_name("a", false)
         .unwrap()
         .change
         .commit()

@@ -23,6 +23,9 @@ pub struct PeerIdentity {
 }
 
 impl PeerIdentity {
+    /// The subject alternative name for [`Self::is_renewed_automatically`].
+    pub const AUTOMATIC_RENEWAL_URI: &str = "trenza-renewal:automatic";
+
     /// Describes the owner of `certificates`, without verifying them.
     pub fn new(certificates: Vec<CertificateDer<'static>>) -> Self {
         Self {
@@ -60,11 +63,27 @@ impl PeerIdentity {
             .unwrap_or(time)
     }
 
+    /// Whether the certificate states that a certificate server renews it well before its issuer expires.
+    pub fn is_renewed_automatically(&self) -> bool {
+        (self.certificates.first().and_then(parse_certificate))
+            .is_some_and(|parsed| list_uris(&parsed).contains(&Self::AUTOMATIC_RENEWAL_URI))
+    }
+
     /// A server name that the certificate's subject alternative names match, if there is one.
     /// Clients never match the common name.
     pub fn find_server_name(&self) -> Option<ServerName<'static>> {
         list_server_names(&self.certificates).into_iter().next()
     }
+}
+
+/// The subject alternative names that are URIs.
+pub(crate) fn list_uris<'a>(certificate: &X509Certificate<'a>) -> Vec<&'a str> {
+    let extension = certificate.subject_alternative_name().ok().flatten();
+    let names = (extension.iter()).flat_map(|extension| &extension.value.general_names);
+    Vec::from_iter(names.filter_map(|name| match name {
+        GeneralName::URI(uri) => Some(*uri),
+        _ => None,
+    }))
 }
 
 /// For each subject alternative name of the first certificate in `chain`, a server name that matches it.
@@ -129,7 +148,7 @@ fn convert_time(time: ASN1Time) -> UnixTime {
     ))
 }
 
-fn find_name(certificate: &CertificateDer<'_>) -> Option<String> {
+pub(crate) fn find_name(certificate: &CertificateDer<'_>) -> Option<String> {
     let parsed = parse_without_extensions(certificate)?;
     let mut names = Vec::from_iter(parsed.subject().iter_common_name());
     if names.len() > 1 {

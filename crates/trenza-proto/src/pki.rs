@@ -330,10 +330,21 @@ impl Authority {
         previous: impl IntoIterator<Item = &'a CertificateRevocationListDer<'a>>,
         revoked: &[CertificateDer<'_>],
     ) -> Result<String, PkiError> {
+        self.sign_list_with_entries(previous, revoked, &[])
+    }
+
+    /// As [`Self::sign_revocation_list`], with further [entries](crate::tls::LineageRevocations).
+    pub fn sign_list_with_entries<'a>(
+        &self,
+        previous: impl IntoIterator<Item = &'a CertificateRevocationListDer<'a>>,
+        revoked: &[CertificateDer<'_>],
+        lineage_entries: &[Vec<u8>],
+    ) -> Result<String, PkiError> {
         let now = OffsetDateTime::now_utc();
         let authority =
             parse_certificate(&self.certificate).ok_or(rcgen::Error::CouldNotParseCertificate)?;
-        let mut entries = BTreeMap::new();
+        let mut entries =
+            BTreeMap::from_iter(lineage_entries.iter().map(|entry| (entry.clone(), now)));
         for previous in previous {
             let (_, list) = CertificateRevocationList::from_der(previous)
                 .ok()

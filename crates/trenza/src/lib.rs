@@ -76,7 +76,7 @@ pub use worker::{Suspension, SuspensionError};
 
 // For `trenza check`, which has no endpoint to ask for its `CredentialStatus`.
 #[doc(hidden)]
-pub use credentials::expires_soon;
+pub use credentials::{EXPIRY_WARNING_PERIOD, expires_soon};
 // For the daemons, which also resolve the names of connectors and services.
 #[doc(hidden)]
 pub use network::resolve_host;

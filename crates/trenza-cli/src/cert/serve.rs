@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
+use rustix::process::{Resource, getrlimit};
 use tracing::info;
 use trenza_linux::listener::{bind_tcp_listener, create_tcp_socket};
 use trenza_pki::est::{Server, ServerOptions};
 
 use crate::daemon::{LogArguments, Signals, notify_readiness, raise_descriptor_limit};
 
-/// Requests that wait for the disk at once, so that they share its flushes.
-const BLOCKING_THREAD_COUNT: usize = 32;
+const MAX_CONNECTION_COUNT: u64 = 4096;
 
 #[derive(Args)]
 pub struct ServeArguments {
@@ -56,11 +56,13 @@ pub fn run(directory: &Path, arguments: &ServeArguments) -> Result<()> {
         directory: directory.to_owned(),
         validity: Duration::from_hours(24 * u64::from(arguments.validity_days)),
         hosts,
+        // The requests need descriptors too.
+        max_connection_count: (getrlimit(Resource::Nofile).current)
+            .map_or(MAX_CONNECTION_COUNT, |limit| {
+                MAX_CONNECTION_COUNT.min(limit / 2)
+            }) as usize,
     })?;
-    let runtime = (tokio::runtime::Builder::new_multi_thread()
-        .max_blocking_threads(BLOCKING_THREAD_COUNT))
-    .enable_all()
-    .build()?;
+    let runtime = tokio::runtime::Runtime::new()?;
     let result = runtime.block_on(async {
         let (mut signals, address) = (Signals::register()?, arguments.listen);
         let listener =

@@ -151,6 +151,10 @@ impl Renewer {
                         Duration::from_secs(identity.not_after.as_secs() - now.as_secs());
                     let _ = timeout(remaining / 4, backoff.sleep()).await;
                 }
+                // A gateway admits an expired certificate only at times, and then for half a minute.
+                Err(_) if self.relays.borrow().is_empty() => {
+                    let _ = timeout(3 * LATE_RETRY_DELAY, backoff.sleep()).await;
+                }
                 Err(_) => backoff.sleep().await,
             }
         }

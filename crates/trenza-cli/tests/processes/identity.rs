@@ -2,11 +2,13 @@
 
 mod distribution;
 mod enrolment;
+mod expiry;
 mod files;
 mod formats;
 mod reload;
 mod renaming;
 mod renewal;
+mod restores;
 mod revocation;
 mod roles;
 

@@ -12,17 +12,20 @@ use ipnet::IpNet;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use sha2::{Digest, Sha256};
 use trenza::pki::{PkiError, Role};
-use trenza_proto::tls::encode_pem_sections;
+use trenza::{EXPIRY_WARNING_PERIOD, PeerIdentity};
+use trenza_proto::tls::{Lineage, encode_pem_sections};
 use x509_parser::prelude::{FromDer, X509Certificate};
 
-use super::{AuthorityDirectory, IssueRequest, check_name, compute_validity, select_networks};
+use super::{
+    AuthorityDirectory, IssueRequest, check_name, compute_validity, list_uris, select_networks,
+};
 use crate::files::{PRIVATE_MODE, PUBLIC_MODE, create_directory, read_certificates};
 use crate::grants::{
     Assignment, LateRenewal, RENEWAL_DIRECTORY, RenewalGrant, TOKEN_DIRECTORY, TokenGrant,
     list_grants, read_grant,
 };
-use crate::inventory::{RevokedSet, encode_origin, find_serial_number};
-use crate::networks::encode_uri;
+use crate::inventory::{RevokedSet, encode_origin, find_serial_number, list_ancestry};
+use crate::signers::is_issuer;
 use crate::{Change, Denial, Error, NetworkClaim, Record, Token};
 
 /// Bounds the records, and the revocation entries, that one vehicle's key can cause.
@@ -57,6 +60,7 @@ pub struct RenewalRequest {
 struct Order<'a> {
     name: &'a str,
     assignment: Assignment,
+    lineage: Lineage,
     record_id: String,
     /// The serial number of the certificate that is renewed.
     obtained_with: Option<&'a str>,
@@ -67,15 +71,20 @@ impl AuthorityDirectory {
     pub fn create_token(&self, request: &TokenRequest) -> Result<(Change, Token), Error> {
         let name = &request.name;
         check_name(Role::Vehicle, name)?;
-        let own = self.read_own_records(name, &RevokedSet::default())?;
+        let revoked = RevokedSet::read(&self.get_list_path())?;
+        let own = self.read_own_records(name, &revoked)?;
         let grant = TokenGrant {
+            generation: Some(revoked.compute_generation(name)),
             assignment: self.assign_networks(name, request.networks.clone(), &own)?,
             name: name.clone(),
             expiry_s: UnixTime::now()
                 .as_secs()
                 .saturating_add(request.lifetime.as_secs()),
         };
-        let token = Token::generate(&self.load_signers()?.anchors[0]);
+        let signers = self.load_signers()?;
+        let mut excluded = signers.list_intermediate_certificates();
+        excluded.retain(|certificate| revoked.lists_certificate(certificate));
+        let token = Token::generate(&signers.anchors[0], &excluded);
         let token =
             token.ok_or_else(|| Error::InvalidCertificate(self.get_pair_paths(None)[0].clone()))?;
         let mut change = Change::default();
@@ -145,10 +154,20 @@ impl AuthorityDirectory {
         let grant: TokenGrant =
             read_grant(&self.build_token_path(token))?.ok_or(Denial::UnknownToken)?;
         let _lock = self.lock_name(&grant.name)?;
-        let record_id = token.compute_id();
-        if let Some(chain) =
-            self.repeat_answer(&grant.name, &record_id, public_key, Denial::UsedToken)?
-        {
+        let (record_id, mut change) = (token.compute_id(), Change::default());
+        // A restore brings back the tokens that a revocation has withdrawn.
+        let min_generation =
+            RevokedSet::read(&self.get_list_path())?.get_min_generation(&grant.name);
+        if grant.generation.unwrap_or(0) < min_generation {
+            return Err(Denial::UnknownToken.into());
+        }
+        if let Some(chain) = self.repeat_answer(
+            &mut change,
+            &grant.name,
+            &record_id,
+            public_key,
+            Denial::UsedToken,
+        )? {
             return Ok(chain);
         }
         if grant.expiry_s < UnixTime::now().as_secs() {
@@ -157,10 +176,14 @@ impl AuthorityDirectory {
         let order = Order {
             name: &grant.name,
             assignment: grant.assignment,
+            lineage: Lineage::new(
+                (grant.generation)
+                    .unwrap_or_else(|| RevokedSet::default().compute_generation(&grant.name)),
+            ),
             record_id,
             obtained_with: None,
         };
-        self.fill_order(Change::default(), order, public_key, validity)
+        self.fill_order(change, order, public_key, validity)
     }
 
     /// The chain for the holder of the private keys of both the chain `presented` and `public_key`.
@@ -177,9 +200,12 @@ impl AuthorityDirectory {
         check_name(Role::Vehicle, name).or(Err(Denial::InvalidName))?;
         let _lock = self.lock_name(name)?;
         let serial_number = find_serial_number(&presented[0]).ok_or(Denial::InvalidName)?;
-        let own = self.read_own_records(name, &RevokedSet::read(&self.get_list_path())?)?;
+        let lineage = Lineage::from_parent(&presented[0]).ok_or(Denial::InvalidName)?;
+        let revoked = RevokedSet::read(&self.get_list_path())?;
+        let own = self.read_own_records(name, &revoked)?;
         let grant = self.read_renewal_grant(name)?;
-        if has_revoked_origin(&serial_number, &own, &grant) {
+        if revoked.bars_lineage(name, &lineage) || has_revoked_origin(&serial_number, &own, &grant)
+        {
             return Err(Denial::Certificate(rustls::CertificateError::Revoked.into()).into());
         }
         let is_allowed = |late: &LateRenewal| {
@@ -200,7 +226,10 @@ impl AuthorityDirectory {
                     .finalize(),
             ),
         };
-        if let Some(chain) = self.repeat_answer(name, &record_id, public_key, Denial::Expired)? {
+        let mut change = Change::default();
+        if let Some(chain) =
+            self.repeat_answer(&mut change, name, &record_id, public_key, Denial::Expired)?
+        {
             return Ok(chain);
         }
         let last_day = now.as_secs().saturating_sub(DAY_S)..=now.as_secs();
@@ -212,16 +241,18 @@ impl AuthorityDirectory {
         if own.iter().filter(is_recent).count() >= MAX_RENEWALS_PER_DAY {
             return Err(Denial::TooManyRenewals.into());
         }
-        let mut change = Change::default();
-        // Another tool may have signed it, and `revoke_name` finds only what has a record.
+        // Another tool may have signed it, or a restore may have lost its record.
         if own
             .iter()
             .all(|record| record.serial_number != serial_number)
         {
+            let mut chain = self.load_signers()?.list_intermediate_certificates();
+            chain.retain(|issuer| is_issuer(issuer, &presented[0]));
+            chain.insert(0, presented[0].clone());
             self.stage_record(
                 &mut change,
                 name,
-                &encode_pem_sections("CERTIFICATE", &presented[..1]),
+                &encode_pem_sections("CERTIFICATE", &chain),
             )?;
         }
         let claim = NetworkClaim::from_identity(&identity)?;
@@ -235,6 +266,7 @@ impl AuthorityDirectory {
         let order = Order {
             name,
             assignment,
+            lineage,
             record_id,
             obtained_with: Some(&serial_number),
         };
@@ -242,8 +274,10 @@ impl AuthorityDirectory {
     }
 
     /// The chain in the record `record_id`, if that exists. It is the error `denial` if it has another key.
+    /// One that is dated in the future, or whose issuer is revoked, is of no use: `change` gets a copy, and it may be replaced.
     fn repeat_answer(
         &self,
+        change: &mut Change,
         name: &str,
         record_id: &str,
         public_key: &[u8],
@@ -259,8 +293,13 @@ impl AuthorityDirectory {
         {
             return Err(denial.into());
         }
-        if Record::read(path.clone(), &RevokedSet::read(&self.get_list_path())?)?.is_revoked {
+        let record = Record::read(path.clone(), &RevokedSet::read(&self.get_list_path())?)?;
+        if record.is_listed {
             return Err(Denial::Certificate(rustls::CertificateError::Revoked.into()).into());
+        }
+        if record.is_revoked || record.not_before > UnixTime::now() {
+            self.stage_record(change, name, &fs_err::read_to_string(&path)?)?;
+            return Ok(None);
         }
         // An earlier server may have ended between the rename and this.
         crate::files::sync_parent(&path)?;
@@ -279,8 +318,12 @@ impl AuthorityDirectory {
             self.read_own_records(order.name, &RevokedSet::default())?,
         );
         let mut period = compute_validity(&own, &order.assignment, validity)?;
+        let mut uris = list_uris(&order.assignment, &order.lineage);
+        // Near the issuer's expiry a renewal gains nothing, and must not silence the warnings.
+        if period.end + EXPIRY_WARNING_PERIOD <= issuer.find_expiry() {
+            uris.push(PeerIdentity::AUTOMATIC_RENEWAL_URI.to_owned());
+        }
         period.end = period.end.min(issuer.find_expiry());
-        let uris = Vec::from_iter(order.assignment.networks.iter().map(encode_uri));
         let certificate =
             match issuer
                 .authority
@@ -332,6 +375,7 @@ impl AuthorityDirectory {
                 name,
                 expiry_s,
                 assignment,
+                ..
             } = token.grant;
             if expiry_s >= UnixTime::now().as_secs()
                 && !self.build_record_path(&name, &token.stem).exists()
@@ -406,18 +450,14 @@ pub(super) fn generate_record_id() -> String {
 
 /// Whether the certificate is barred, or descends from one that another tool has revoked without it.
 fn has_revoked_origin(serial_number: &str, own: &[Record], grant: &RenewalGrant) -> bool {
-    let find_record = |serial_number: &str| {
-        own.iter()
-            .find(|record| record.serial_number == serial_number)
-    };
-    let lineage = std::iter::successors(Some(serial_number), |each| {
-        find_record(each)?.obtained_with.as_deref()
-    });
-    lineage.take(own.len() + 1).any(|each| {
+    let is_barred = |each: &str| {
         grant
             .barred_serial_numbers
             .iter()
             .any(|barred| barred == each)
-            || find_record(each).is_some_and(|record| record.is_revoked)
-    })
+    };
+    is_barred(serial_number)
+        || list_ancestry(serial_number, own).any(|record| {
+            record.is_listed || record.obtained_with.as_deref().is_some_and(is_barred)
+        })
 }

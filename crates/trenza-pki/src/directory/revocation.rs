@@ -1,28 +1,21 @@
-//! Revocation, and the lists that the certificate server distributes.
+//! Revocation.
 //!
-//! Invariant: a revocation includes every certificate that was obtained with a revoked one.
+//! Invariant: a revocation includes every certificate that was obtained with a revoked one, whether or not
+//! the directory has its record.
 
 use std::collections::HashSet;
 use std::path::Path;
-use std::time::Duration;
 
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
-use trenza::PeerIdentity;
-use trenza::pki::Authority;
-use trenza_proto::tls::{RevocationBundle, encode_revocation_lists};
-use x509_parser::prelude::{CertificateRevocationList, FromDer};
+use rustls::pki_types::CertificateDer;
+use trenza::pki::{Role, check_name};
+use trenza_proto::tls::LineageRevocations;
 
 use super::AuthorityDirectory;
-use crate::files::{PUBLIC_MODE, read_certificate, read_lists};
+use crate::files::{read_certificate, read_lists};
 use crate::grants::{TOKEN_DIRECTORY, TokenGrant, list_grants};
-use crate::inventory::RevokedSet;
+use crate::inventory::{RevokedSet, find_serial_number};
 use crate::signers::is_issuer;
 use crate::{Change, Error, Record};
-
-/// A list is signed again at this age, because its time is evidence for vehicles whose clocks are unset.
-const REFRESH_INTERVAL: Duration = Duration::from_hours(24);
-/// A longer list is signed less often, so that refreshing costs a vehicle at most this much a day.
-const REFRESH_BYTES_PER_INTERVAL: usize = 16 << 10;
 
 /// A revocation that has yet to be committed.
 pub struct Revocation {
@@ -38,29 +31,33 @@ pub struct Revocation {
 
 impl AuthorityDirectory {
     /// Revokes every certificate that the present authority has issued for `name`, and withdraws its grants.
-    pub fn revoke_name(&self, name: &str) -> Result<Revocation, Error> {
+    /// A name without any record is taken for a typing error, unless `allows_unrecorded`.
+    pub fn revoke_name(&self, name: &str, allows_unrecorded: bool) -> Result<Revocation, Error> {
         let mut change = Change::default();
+        let revoked = RevokedSet::read(&self.get_list_path())?;
+        let mut max_generation = revoked.compute_generation(name);
         // A damaged token enrols nobody, so it must not delay a revocation.
         let tokens = list_grants::<TokenGrant>(&self.path.join(TOKEN_DIRECTORY))?.flatten();
         let mut token_count = 0;
         for token in tokens.filter(|token| token.grant.name == name) {
             token_count += usize::from(!self.build_record_path(name, &token.stem).exists());
+            max_generation = max_generation.max(token.grant.generation.unwrap_or(0));
             change.stage_removal(token.path);
         }
         let paths = self.list_paths(name)?;
         if paths.is_empty() && token_count == 0 {
-            return Err(Error::UnknownName(name.to_owned()));
+            if !allows_unrecorded {
+                return Err(Error::UnknownName(name.to_owned()));
+            }
+            check_name(Role::Vehicle, name).or_else(|_| check_name(Role::Gateway, name))?;
         }
+        for record in self.read_own_records(name, &revoked)? {
+            max_generation = max_generation.max(record.lineage.generation);
+        }
+        let entry = LineageRevocations::encode_name_entry(name, max_generation.saturating_add(1));
         let certificates = paths.iter().map(|path| read_certificate(path));
         let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
-        let mut revocation = self.revoke(change, name, &certificates, true)?;
-        if revocation.certificate_count + token_count == 0
-            && let Some(error) = revocation
-                .warning
-                .take_if(|error| matches!(error, Error::EarlierAuthority { .. }))
-        {
-            return Err(error);
-        }
+        let revocation = self.revoke(change, name, &certificates, &[entry], true)?;
         Ok(Revocation {
             token_count,
             ..revocation
@@ -72,8 +69,9 @@ impl AuthorityDirectory {
         let first = Record::read(path.to_owned(), &RevokedSet::default())?;
         let mut certificates = vec![read_certificate(path)?];
         // Peers do not look for their trust anchor in a revocation list.
-        if Record::read(self.get_pair_paths(None)[0].clone(), &RevokedSet::default())?.serial_number
-            == first.serial_number
+        let anchors = self.load_signers()?.anchors;
+        if (anchors.iter())
+            .any(|each| find_serial_number(each).as_ref() == Some(&first.serial_number))
             && trenza_proto::tls::is_self_signed(&certificates[0])
         {
             return Err(Error::OwnCertificate);
@@ -88,7 +86,19 @@ impl AuthorityDirectory {
                 pending.push(record.serial_number);
             }
         }
-        let revocation = self.revoke(Change::default(), &first.name, &certificates, false)?;
+        // Only a vehicle can renew.
+        let renewable = certificates
+            .iter()
+            .filter(|_| first.role == Some(Role::Vehicle));
+        let entries =
+            Vec::from_iter(renewable.filter_map(LineageRevocations::encode_ancestor_entry));
+        let revocation = self.revoke(
+            Change::default(),
+            &first.name,
+            &certificates,
+            &entries,
+            false,
+        )?;
         match revocation.warning {
             Some(Error::EarlierAuthority { .. }) if revocation.certificate_count == 0 => {
                 Err(Error::ExtendList(
@@ -105,39 +115,24 @@ impl AuthorityDirectory {
         mut change: Change,
         name: &str,
         certificates: &[CertificateDer<'static>],
+        lineage_entries: &[Vec<u8>],
         withdraws_grant: bool,
     ) -> Result<Revocation, Error> {
-        let signers = self.load_signers()?;
-        let root = signers.anchors[0].clone();
+        let root = self.load_signers()?.anchors.remove(0);
         let (mut lists, mut remaining) =
             (read_lists(&self.get_list_path())?, certificates.to_vec());
-        for authority in signers.into_authorities()?.iter().rev() {
-            let own = Vec::from_iter(
-                remaining.extract_if(.., |certificate| authority.has_issued(certificate)),
-            );
-            if !own.is_empty() {
-                self.extend_list(authority, &mut lists, &own)?;
-            }
-        }
+        self.extend_lists(&mut lists, &mut remaining, lineage_entries)?;
         let certificate_count = certificates.len() - remaining.len();
-        if certificate_count > 0 {
-            change.stage_file(
-                self.get_list_path(),
-                &encode_revocation_lists(&lists),
-                PUBLIC_MODE,
-            )?;
-        }
+        self.stage_lists(&mut change, &lists)?;
         let offline =
             Vec::from_iter(remaining.extract_if(.., |certificate| is_issuer(&root, certificate)));
         let name = name.to_owned();
-        if trenza::pki::check_name(trenza::pki::Role::Vehicle, &name).is_ok() {
+        if check_name(Role::Vehicle, &name).is_ok() {
             let mut grant = self.read_renewal_grant(&name).unwrap_or_default();
             if withdraws_grant {
                 (grant.assignment, grant.late) = (None, None);
             }
-            let barred = offline
-                .iter()
-                .filter_map(crate::inventory::find_serial_number);
+            let barred = offline.iter().filter_map(find_serial_number);
             grant.barred_serial_numbers = Vec::from_iter(HashSet::<_>::from_iter(
                 barred.chain(grant.barred_serial_numbers),
             ));
@@ -154,85 +149,5 @@ impl AuthorityDirectory {
             token_count: 0,
             warning,
         })
-    }
-
-    /// Replaces the lists of `authority` among `lists` with a new first one that also has `certificates`.
-    fn extend_list(
-        &self,
-        authority: &Authority,
-        lists: &mut Vec<CertificateRevocationListDer<'static>>,
-        certificates: &[CertificateDer<'_>],
-    ) -> Result<(), Error> {
-        let convert_error = |error| Error::ExtendList(self.get_list_path(), error);
-        let mut own = Vec::new();
-        for list in std::mem::take(lists) {
-            match authority.has_signed_list(&list).map_err(convert_error)? {
-                true => own.push(list),
-                false => lists.push(list),
-            }
-        }
-        // A new list would reinstate whatever the missing one revokes.
-        if own.is_empty() {
-            return Err(Error::MissingList(self.get_list_path()));
-        }
-        let list = authority
-            .sign_revocation_list(&own, certificates)
-            .map_err(convert_error)?;
-        let parsed = RevocationBundle::from_pem(list.as_bytes());
-        lists.splice(
-            ..0,
-            parsed.map_err(|error| convert_error(error.into()))?.lists,
-        );
-        Ok(())
-    }
-
-    /// The lists, with the intermediate authorities that peers need to verify them.
-    pub(crate) fn read_revocations(&self) -> Result<RevocationBundle, Error> {
-        Ok(RevocationBundle {
-            intermediates: self.load_signers()?.list_intermediate_certificates(),
-            lists: read_lists(&self.get_list_path())?,
-        })
-    }
-
-    /// Signs the issuer's list again if that is due.
-    pub(crate) fn refresh_list(&self) -> Result<Change, Error> {
-        let (authority, mut change) = (self.load_issuer()?.authority, Change::default());
-        let mut lists = read_lists(&self.get_list_path())?;
-        let is_fresh = |der: &CertificateRevocationListDer<'_>| {
-            let interval = REFRESH_INTERVAL * der.len().div_ceil(REFRESH_BYTES_PER_INTERVAL) as u32;
-            let start_s = UnixTime::now()
-                .as_secs()
-                .saturating_sub(interval.as_secs())
-                .cast_signed();
-            authority.has_signed_list(der).is_ok_and(|is_own| is_own)
-                && CertificateRevocationList::from_der(der).is_ok_and(|(_, list)| {
-                    // Signing again would make a hold, which another tool has written, permanent.
-                    list.last_update().timestamp() > start_s
-                        || list
-                            .iter_revoked_certificates()
-                            .any(|entry| entry.reason_code().is_some())
-                })
-        };
-        if !lists.iter().any(is_fresh) {
-            self.extend_list(&authority, &mut lists, &[])?;
-            change.stage_file(
-                self.get_list_path(),
-                &encode_revocation_lists(&lists),
-                PUBLIC_MODE,
-            )?;
-        }
-        Ok(change)
-    }
-
-    /// A verifier with the directory's authorities and lists, and `chain` with its intermediate authorities.
-    pub(crate) fn prepare_verification(
-        &self,
-        chain: &[CertificateDer<'static>],
-    ) -> Result<(trenza::PeerVerifier, PeerIdentity), Error> {
-        let signers = self.load_signers()?;
-        let lists = read_lists(&self.get_list_path())?;
-        let chain = [chain, &signers.list_intermediate_certificates()].concat();
-        let verifier = crate::verifier::create_verifier(signers.anchors, lists);
-        Ok((verifier.map_err(Error::Tls)?, PeerIdentity::new(chain)))
     }
 }

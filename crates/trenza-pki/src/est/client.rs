@@ -25,16 +25,14 @@ use trenza_proto::tls::RevocationBundle;
 use x509_parser::prelude::{FromDer, X509Certificate};
 
 use super::messages::{
-    AUTHORITIES_PATH, BULLETIN_PATH, Bulletin, ENROL_PATH, RENEW_PATH, REQUEST_TYPE,
-    decode_certificates, encode_body,
+    AUTHORITIES_PATH, BULLETIN_PATH, Bulletin, ENROL_PATH, MAX_BUNDLE_LENGTH, RENEW_PATH,
+    REQUEST_TYPE, decode_certificates, encode_body,
 };
 use super::tls::{Trust, build_client};
 use crate::files::PRIVATE_MODE;
 use crate::networks::encode_uri;
 use crate::{Change, Error, NetworkClaim, Token};
 
-/// Holds the revocation of 200,000 certificates.
-const MAX_RESPONSE_LENGTH: usize = 16 << 20;
 const MAX_REASON_LENGTH: usize = 300;
 /// The server's key usage authorizes it, so this name is never verified.
 const SERVER_NAME: &str = "certificate-server";
@@ -119,14 +117,19 @@ pub struct Client {
 }
 
 impl Client {
-    /// Obtains a certificate for `key` from the server of the authority that `token` pins.
+    /// Obtains a certificate for `key` from the server of the authority that `token` pins, unless the lists
+    /// that are `known` revoke that server.
     pub async fn enrol(
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         token: &Token,
+        known: RevocationBundle,
         key: &VehicleKey,
     ) -> Result<Enrolment, ClientError> {
-        let mut client =
-            Self::start(stream, build_client(Trust::Token(token.clone()), None)?).await?;
+        let mut client = Self::start(
+            stream,
+            build_client(Trust::Token(token.clone(), known), None)?,
+        )
+        .await?;
         let authorities = client
             .send_request(Request::get(AUTHORITIES_PATH), Vec::new())
             .await?;
@@ -201,6 +204,12 @@ impl Client {
         Ok(Some(bulletin))
     }
 
+    /// Gateway: gives the server lists that it lacks, as after a restore.
+    pub async fn send_lists(&mut self, bundle: &RevocationBundle) -> Result<(), ClientError> {
+        let request = Request::post(BULLETIN_PATH);
+        (self.send_request(request, bundle.to_pem().into()).await).map(drop)
+    }
+
     async fn start(
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         config: rustls::ClientConfig,
@@ -256,7 +265,7 @@ impl Client {
             .await
             .map_err(convert_http_error)?;
         let status = response.status();
-        let body = Limited::new(response.into_body(), MAX_RESPONSE_LENGTH)
+        let body = Limited::new(response.into_body(), MAX_BUNDLE_LENGTH)
             .collect()
             .await;
         let body = body.map_err(ClientError::Http)?.to_bytes();

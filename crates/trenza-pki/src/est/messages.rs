@@ -4,11 +4,16 @@ use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
+use trenza_proto::tls::has_valid_signature;
 use x509_parser::prelude::{FromDer, X509CertificationRequest};
+use x509_parser::public_key::PublicKey;
 use yasna::Tag;
 use yasna::models::ObjectIdentifier;
+
+use crate::Denial;
 
 pub(super) const AUTHORITIES_PATH: &str = "/.well-known/est/cacerts";
 pub(super) const ENROL_PATH: &str = "/.well-known/est/simpleenroll";
@@ -16,6 +21,9 @@ pub(super) const RENEW_PATH: &str = "/.well-known/est/simplereenroll";
 pub(super) const BULLETIN_PATH: &str = "/trenza/revocations";
 pub(super) const REQUEST_TYPE: &str = "application/pkcs10";
 pub(super) const CERTIFICATES_TYPE: &str = "application/pkcs7-mime; smime-type=certs-only";
+
+/// Holds the revocation of 200,000 certificates.
+pub(super) const MAX_BUNDLE_LENGTH: usize = 16 << 20;
 
 /// id-data and id-signedData (RFC 5652 sections 4 and 5.1).
 const DATA_ARCS: [u64; 7] = [1, 2, 840, 113549, 1, 7, 1];
@@ -59,11 +67,33 @@ fn decode_body(body: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// The `SubjectPublicKeyInfo` of the PKCS #10 request in `body`, if that key has signed it.
-pub fn decode_request(body: &[u8]) -> Option<Vec<u8>> {
-    let der = decode_body(body)?;
-    let (_, request) = X509CertificationRequest::from_der(&der).ok()?;
-    request.verify_signature().ok()?;
-    Some(request.certification_request_info.subject_pki.raw.to_vec())
+pub fn decode_request(body: &[u8]) -> Result<Vec<u8>, Denial> {
+    let der = decode_body(body).ok_or(Denial::MalformedRequest)?;
+    let (_, request) =
+        X509CertificationRequest::from_der(&der).or(Err(Denial::MalformedRequest))?;
+    let (info, signature) = (
+        &request.certification_request_info,
+        &request.signature_value.data,
+    );
+    if has_valid_signature(info.subject_pki.raw, info.raw, signature) {
+        return Ok(info.subject_pki.raw.to_vec());
+    }
+    // The provider's identifiers are the contents of an `AlgorithmIdentifier`, which occur verbatim in the request.
+    let contains = |data: &[u8], part: &[u8]| data.windows(part.len()).any(|each| each == part);
+    let mut algorithms = default_provider()
+        .signature_verification_algorithms
+        .all
+        .iter();
+    let is_supported = algorithms.any(|algorithm| {
+        contains(info.subject_pki.raw, &algorithm.public_key_alg_id())
+            && contains(&der[info.raw.len()..], &algorithm.signature_alg_id())
+    });
+    let has_unsupported_size = matches!(info.subject_pki.parsed(), Ok(PublicKey::RSA(key)) if !(2048..=8192).contains(&key.key_size()));
+    Err(match (is_supported, has_unsupported_size) {
+        (_, true) => Denial::UnsupportedKey,
+        (true, _) => Denial::MalformedRequest,
+        _ => Denial::UnsupportedSignature(request.signature_algorithm.algorithm.to_id_string()),
+    })
 }
 
 /// A `SignedData` with neither content nor signers (RFC 5652 section 5.1).

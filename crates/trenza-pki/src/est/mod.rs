@@ -1,7 +1,8 @@
 //! Enrollment over Secure Transport (RFC 7030, with the encodings of RFC 8951): a server and a client.
 //!
-//! Beside `cacerts`, `simpleenroll` and `simplereenroll`, the server gives gateways the revocation lists.
+//! Beside `cacerts`, `simpleenroll` and `simplereenroll`, the server exchanges revocation lists with gateways.
 
+mod admission;
 mod client;
 mod messages;
 mod server;

@@ -1,7 +1,8 @@
 //! The certificate server.
 //!
-//! Invariant: it keeps nothing but its own TLS key in memory. Each request reads the directory under its lock,
-//! and is answered only once its record is durable, so commands in other processes and a kill at any time are safe.
+//! Invariant: it keeps nothing but its own TLS key in memory. Each request for a certificate holds the
+//! directory's lock, and is answered only once its record is durable, so commands in other processes and a kill at
+//! any time are safe. A gateway's poll waits neither for that lock nor for another client.
 //!
 //! It takes only the public key from a request, so it does not check the channel binding of RFC 7030 section 3.5.
 
@@ -33,21 +34,23 @@ use sha2::{Digest, Sha256};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tracing::{debug, error, info, warn};
 use trenza::pki::CLOCK_TOLERANCE;
-use trenza::{PeerIdentity, PeerRoles};
+use trenza::{EXPIRY_WARNING_PERIOD, PeerIdentity, PeerRoles, PeerVerifier};
+use trenza_proto::tls::RevocationBundle;
 
+use super::admission::{Admission, Slot};
 use super::messages::{
-    AUTHORITIES_PATH, BULLETIN_PATH, Bulletin, CERTIFICATES_TYPE, ENROL_PATH, RENEW_PATH,
-    decode_request, encode_certificates,
+    AUTHORITIES_PATH, BULLETIN_PATH, Bulletin, CERTIFICATES_TYPE, ENROL_PATH, MAX_BUNDLE_LENGTH,
+    RENEW_PATH, decode_request, encode_certificates,
 };
 use super::tls::build_server;
 use crate::{AuthorityDirectory, Denial, Error, Token};
 
-/// Further clients wait in the listener's backlog.
-const MAX_CONNECTION_COUNT: usize = 4096;
+/// Requests that wait for the disk at once, so that they share its flushes. Gateways' polls do not count.
+const MAX_ACTIVE_REQUEST_COUNT: usize = 32;
 /// Covers an enrolment over a lossy satellite link.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_REQUEST_LENGTH: usize = 16 << 10;
@@ -67,13 +70,22 @@ pub struct ServerOptions {
     pub validity: Duration,
     /// DNS names and IP addresses for its own certificate, beside the address that a client connects to.
     pub hosts: Vec<String>,
+    /// Beyond it, the oldest connection of the address that has the most is closed.
+    pub max_connection_count: usize,
 }
 
-/// An EST server. It runs blocking tasks on the current runtime, whose limit bounds its concurrent disk writes.
+/// What a handshake needs, so that it uses no disk.
+struct HandshakeConfig {
+    tls: Arc<ServerConfig>,
+    gateway_verifier: PeerVerifier,
+}
+
+/// An EST server. It runs blocking tasks on the current runtime.
 pub struct Server {
     options: ServerOptions,
-    /// By local address. Each has a new key, which is never stored.
-    configs: Mutex<HashMap<IpAddr, Arc<ServerConfig>>>,
+    /// By local address. Each has a new key, which is never stored, and a time at which to replace it.
+    configs: tokio::sync::Mutex<HashMap<IpAddr, (Arc<HandshakeConfig>, Instant)>>,
+    request_permits: Arc<Semaphore>,
     /// When a gateway's certificate was last valid by the server's clock.
     clock_check_time: Mutex<Option<UnixTime>>,
     enrolment_count: AtomicU64,
@@ -87,14 +99,14 @@ impl Server {
     pub fn new(options: ServerOptions) -> Result<Arc<Self>, Error> {
         let server = Self {
             options,
-            configs: Mutex::default(),
+            configs: Default::default(),
+            request_permits: Arc::new(Semaphore::new(MAX_ACTIVE_REQUEST_COUNT)),
             clock_check_time: Mutex::default(),
             enrolment_count: AtomicU64::default(),
             renewal_count: AtomicU64::default(),
             denial_count: AtomicU64::default(),
             failure_count: AtomicU64::default(),
         };
-        server.open_directory()?.prepare_verification(&[])?;
         server.build_config(IpAddr::from([127, 0, 0, 1]))?;
         Ok(Arc::new(server))
     }
@@ -102,20 +114,19 @@ impl Server {
     /// Serves `listener` until the future is dropped.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) -> Infallible {
         let accept_connections = async {
-            let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+            let admission = Admission::new(self.options.max_connection_count);
             loop {
-                let permit = Arc::clone(&permits).acquire_owned().await;
                 match listener.accept().await {
                     Ok((stream, peer)) => {
-                        let serve = timeout(
-                            CONNECTION_TIMEOUT,
-                            Arc::clone(&self).serve_connection(stream, peer),
-                        );
+                        let (slot, eviction) = admission.admit_connection(peer.ip());
+                        let serve = Arc::clone(&self).serve_connection(stream, peer, slot);
                         tokio::spawn(async move {
-                            if let Ok(Err(error)) = serve.await {
-                                debug!(%peer, %error, "connection failed");
+                            tokio::select! {
+                                _ = timeout(CONNECTION_TIMEOUT, eviction) => {}
+                                result = serve => if let Err(error) = result {
+                                    debug!(%peer, %error, "connection failed");
+                                }
                             }
-                            drop(permit);
                         });
                     }
                     Err(error) => {
@@ -128,12 +139,12 @@ impl Server {
         let refresh_state = async {
             loop {
                 sleep(MAINTENANCE_INTERVAL).await;
-                self.configs.lock().unwrap().clear();
                 self.run_maintenance(Self::refresh_list).await;
             }
         };
         let remove_old_tokens = async {
             loop {
+                self.run_maintenance(Self::warn_of_expiry).await;
                 self.run_maintenance(|server| {
                     AuthorityDirectory::open(&server.options.directory)?
                         .remove_old_tokens()?
@@ -157,6 +168,18 @@ impl Server {
         }
     }
 
+    fn warn_of_expiry(&self) -> Result<(), Error> {
+        let expiry = self.read_directory()?.find_issuer_expiry()?;
+        let remaining = expiry.duration_since(SystemTime::now()).unwrap_or_default();
+        if remaining <= EXPIRY_WARNING_PERIOD {
+            warn!(
+                remaining_s = remaining.as_secs(),
+                "the signing authority expires soon, with all its certificates; run `trenza cert intermediate`"
+            );
+        }
+        Ok(())
+    }
+
     /// A list that is dated past the gateways' expiry would lock out the vehicles whose clocks are unset.
     fn refresh_list(&self) -> Result<(), Error> {
         let check_time = self.clock_check_time.lock().unwrap().take();
@@ -173,8 +196,36 @@ impl Server {
         AuthorityDirectory::open_shared(&self.options.directory)
     }
 
-    fn build_config(&self, local_address: IpAddr) -> Result<Arc<ServerConfig>, Error> {
-        let directory = self.open_directory()?;
+    fn read_directory(&self) -> Result<AuthorityDirectory, Error> {
+        AuthorityDirectory::open_unlocked(&self.options.directory)
+    }
+
+    /// The previous one stays while the directory has no issuer, so that gateways learn of its revocation.
+    async fn get_config(self: &Arc<Self>, local_address: IpAddr) -> Option<Arc<HandshakeConfig>> {
+        let mut configs = self.configs.lock().await;
+        let mut config = None;
+        if let Some((known, deadline)) = configs.get(&local_address) {
+            config = Some(Arc::clone(known));
+            if Instant::now() < *deadline {
+                return config;
+            }
+        }
+        let server = Arc::clone(self);
+        match spawn_blocking(move || server.build_config(local_address))
+            .await
+            .ok()?
+        {
+            Ok(new) => config = Some(Arc::new(new)),
+            Err(error) => self.record_failure(&error),
+        }
+        let deadline = Instant::now() + MAINTENANCE_INTERVAL;
+        configs.insert(local_address, (config.clone()?, deadline));
+        config
+    }
+
+    fn build_config(&self, local_address: IpAddr) -> Result<HandshakeConfig, Error> {
+        let directory = self.read_directory()?;
+        let (verifier, _) = directory.prepare_verification(&[])?;
         let (issuer, root) = (
             directory.load_issuer()?,
             directory.load_signers()?.anchors.remove(0),
@@ -188,29 +239,24 @@ impl Server {
         // A new vehicle finds the root that its token pins in the chain.
         let mut chain = [own.certificates, own.authorities, vec![root]].concat();
         chain.dedup();
-        Ok(Arc::new(
-            build_server(chain, own.private_key).map_err(Error::Tls)?,
-        ))
+        Ok(HandshakeConfig {
+            tls: Arc::new(build_server(chain, own.private_key).map_err(Error::Tls)?),
+            gateway_verifier: verifier.with_roles(PeerRoles::GatewayToConnector),
+        })
     }
 
     async fn serve_connection(
         self: Arc<Self>,
         stream: TcpStream,
         peer: SocketAddr,
+        mut slot: Slot,
     ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         stream.set_nodelay(true)?;
-        let (local_address, server) = (stream.local_addr()?.ip().to_canonical(), Arc::clone(&self));
-        let known = self.configs.lock().unwrap().get(&local_address).cloned();
-        let config = match known {
-            Some(config) => config,
-            None => {
-                let config = spawn_blocking(move || server.build_config(local_address)).await?;
-                let config = config.inspect_err(|error| self.record_failure(error))?;
-                (self.configs.lock().unwrap()).insert(local_address, Arc::clone(&config));
-                config
-            }
-        };
-        let stream = TlsAcceptor::from(config).accept(stream).await?;
+        let config = self
+            .get_config(stream.local_addr()?.ip().to_canonical())
+            .await;
+        let config = config.ok_or("the authority's directory is unusable")?;
+        let stream = (TlsAcceptor::from(Arc::clone(&config.tls)).accept(stream)).await?;
         let chain = Arc::new(
             stream
                 .get_ref()
@@ -219,16 +265,33 @@ impl Server {
                 .unwrap_or_default()
                 .to_vec(),
         );
+        let is_gateway = (config
+            .gateway_verifier
+            .verify_client(&chain, UnixTime::now()))
+        .is_ok();
+        let mut max_length = MAX_REQUEST_LENGTH;
+        if is_gateway {
+            slot.mark_gateway();
+            max_length = MAX_BUNDLE_LENGTH;
+        }
         let service = service_fn(|request: Request<Incoming>| {
             let (server, chain) = (Arc::clone(&self), Arc::clone(&chain));
             async move {
                 let (head, body) = request.into_parts();
-                let Ok(body) = Limited::new(body, MAX_REQUEST_LENGTH).collect().await else {
+                let Ok(body) = Limited::new(body, max_length).collect().await else {
                     let reason =
-                        format!("the body is incomplete or longer than {MAX_REQUEST_LENGTH} bytes");
+                        format!("the body is incomplete or longer than {max_length} bytes");
                     return Ok(build_text_response(StatusCode::PAYLOAD_TOO_LARGE, reason));
                 };
+                let permit = match is_gateway && head.method == Method::GET {
+                    true => None,
+                    false => Arc::clone(&server.request_permits)
+                        .acquire_owned()
+                        .await
+                        .ok(),
+                };
                 spawn_blocking(move || {
+                    let _permit = permit;
                     let result = server.answer_request(&head, &body.to_bytes(), &chain);
                     result.unwrap_or_else(|error| server.describe_error(error, peer, &chain))
                 })
@@ -243,10 +306,10 @@ impl Server {
     }
 
     fn answer_request(&self, head: &Parts, body: &[u8], chain: &Chain) -> Result<Response, Error> {
-        let read_key = || decode_request(body).ok_or(Denial::MalformedRequest);
+        let read_key = || decode_request(body);
         let (certificates, counter, event) = match (&head.method, head.uri.path()) {
             (&Method::GET, AUTHORITIES_PATH) => {
-                let signers = self.open_directory()?.load_signers()?;
+                let signers = self.read_directory()?.load_signers()?;
                 let certificates = [
                     signers.anchors.clone(),
                     signers.list_intermediate_certificates(),
@@ -255,6 +318,7 @@ impl Server {
                 return Ok(build_certificate_response(&certificates));
             }
             (&Method::GET, BULLETIN_PATH) => return self.answer_bulletin_request(head, chain),
+            (&Method::POST, BULLETIN_PATH) => return self.merge_lists(body, chain),
             (&Method::GET, "/metrics") => {
                 return Ok(build_text_response(StatusCode::OK, self.format_metrics()));
             }
@@ -295,21 +359,44 @@ impl Server {
         Ok(build_certificate_response(&certificates))
     }
 
+    fn is_gateway(&self, chain: &Chain) -> Result<bool, Error> {
+        if chain.is_empty() {
+            return Ok(false);
+        }
+        let (verifier, identity) = self.read_directory()?.prepare_verification(chain)?;
+        let verifier = verifier.with_roles(PeerRoles::GatewayToConnector);
+        Ok((verifier.verify_client(&identity.certificates, UnixTime::now())).is_ok())
+    }
+
+    fn merge_lists(&self, body: &[u8], chain: &Chain) -> Result<Response, Error> {
+        let is_gateway = self.is_gateway(chain)?;
+        let shown = RevocationBundle::from_pem(body).ok().filter(|_| is_gateway);
+        let shown = shown.ok_or(Denial::InvalidLists)?;
+        let directory = AuthorityDirectory::open(&self.options.directory)?;
+        let (change, list_count) = directory.merge_lists(&shown)?;
+        change.commit()?;
+        drop(directory);
+        if list_count > 0 {
+            warn!(
+                list_count,
+                "took revocation lists that the directory lacked from a gateway"
+            );
+        }
+        Ok(build_text_response(
+            StatusCode::OK,
+            format!("took {list_count} list(s)"),
+        ))
+    }
+
     fn answer_bulletin_request(&self, head: &Parts, chain: &Chain) -> Result<Response, Error> {
-        let (directory, now) = (self.open_directory()?, UnixTime::now());
+        let (directory, now) = (self.read_directory()?, UnixTime::now());
         let mut bulletin = Bulletin {
             revocations: directory.read_revocations()?.to_pem(),
             ..Bulletin::default()
         };
-        if !chain.is_empty() {
-            let (verifier, identity) = directory.prepare_verification(chain)?;
-            if (verifier.with_roles(PeerRoles::GatewayToConnector))
-                .verify_client(&identity.certificates, now)
-                .is_ok()
-            {
-                *self.clock_check_time.lock().unwrap() = Some(now);
-                bulletin.late_renewals = directory.list_late_renewals()?;
-            }
+        if self.is_gateway(chain)? {
+            *self.clock_check_time.lock().unwrap() = Some(now);
+            bulletin.late_renewals = directory.list_late_renewals()?;
         }
         let body = serde_json::to_vec(&bulletin).map_err(std::io::Error::other)?;
         let tag = format!("\"{}\"", hex::encode(Sha256::digest(&body)));
@@ -341,8 +428,13 @@ impl Server {
             Denial::UnknownToken | Denial::ExpiredToken | Denial::UsedToken => {
                 StatusCode::UNAUTHORIZED
             }
-            Denial::MalformedRequest | Denial::UnsupportedKey => StatusCode::BAD_REQUEST,
-            Denial::Certificate(_) | Denial::InvalidName | Denial::Expired => StatusCode::FORBIDDEN,
+            Denial::MalformedRequest | Denial::UnsupportedKey | Denial::UnsupportedSignature(_) => {
+                StatusCode::BAD_REQUEST
+            }
+            Denial::Certificate(_)
+            | Denial::InvalidName
+            | Denial::Expired
+            | Denial::InvalidLists => StatusCode::FORBIDDEN,
             Denial::TooManyRenewals => StatusCode::TOO_MANY_REQUESTS,
         };
         let mut response = build_text_response(status, denial.to_string());

@@ -15,6 +15,7 @@ use rustls::{
     SignatureScheme,
 };
 use trenza::{Credentials, PeerIdentity, PeerVerifier};
+use trenza_proto::tls::RevocationBundle;
 
 use crate::Token;
 use crate::verifier::create_verifier;
@@ -22,7 +23,8 @@ use crate::verifier::create_verifier;
 /// How a client recognizes the server's authority.
 #[derive(Debug)]
 pub(super) enum Trust {
-    Token(Token),
+    /// With the revocation lists that the vehicle already has, which may be of any authority.
+    Token(Token, RevocationBundle),
     Verifier(PeerVerifier),
 }
 
@@ -108,15 +110,14 @@ impl ServerCertVerifier for Trust {
         );
         let (verifier, now) = match self {
             Self::Verifier(verifier) => (verifier.clone(), verifier.current_time()?),
-            Self::Token(token) => {
+            Self::Token(token, known) => {
                 let root = chain.iter().find(|certificate| token.pins(certificate));
-                (
-                    create_verifier(
-                        vec![root.ok_or(CertificateError::UnknownIssuer)?.clone()],
-                        Vec::new(),
-                    )?,
-                    now,
-                )
+                let roots = vec![root.ok_or(CertificateError::UnknownIssuer)?.clone()];
+                if chain.iter().any(|certificate| token.excludes(certificate)) {
+                    return Err(CertificateError::Revoked.into());
+                }
+                let lists = known.merge(&RevocationBundle::default(), &roots).lists;
+                (create_verifier(roots, lists)?, now)
             }
         };
         // A new vehicle's clock may be unset, and the authority has signed the start of the validity.

@@ -1,5 +1,6 @@
 //! TLS configurations: TLS 1.3 with mutual authentication and resumption, without 0-RTT.
 
+mod lineage;
 pub(crate) mod revocation;
 mod revocation_bundle;
 mod server;
@@ -24,7 +25,10 @@ use rustls::{ClientConfig, Error, ServerConfig};
 use crate::crypto::AES_128_GCM_SUITE;
 #[cfg(test)]
 use cipher_tests::has_aes_instructions;
-pub use revocation::{encode_pem_sections, encode_revocation_lists, is_self_signed};
+pub use lineage::{Lineage, LineageRevocations};
+pub use revocation::{
+    encode_pem_sections, encode_revocation_lists, has_valid_signature, is_self_signed,
+};
 pub use revocation_bundle::RevocationBundle;
 pub use server::ServerTls;
 #[doc(hidden)]

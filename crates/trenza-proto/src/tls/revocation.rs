@@ -13,7 +13,8 @@ use x509_parser::prelude::{
     ASN1Time, CertificateRevocationList, FromDer, ReasonCode, RevokedCertificate, X509Certificate,
 };
 
-use super::{Credentials, build_provider};
+use super::lineage::is_lineage_entry;
+use super::{Credentials, LineageRevocations, build_provider};
 use crate::identity::parse_certificate;
 
 /// A parsed list. Two authorities may have one name, so its signature says whose it is.
@@ -31,6 +32,10 @@ pub(crate) struct RevocationList {
     next_update: Option<ASN1Time>,
     /// For each serial number, whether the revocation is only a hold.
     entries: HashMap<Vec<u8>, bool>,
+    /// Those of `entries` that revoke by origin.
+    lineages: LineageRevocations,
+    /// Whether the list has its signer's name and key identifier, or lacks the latter.
+    pub(super) names_signer: bool,
 }
 
 impl RevocationList {
@@ -56,12 +61,19 @@ impl RevocationList {
             entries: entries
                 .map(|entry| (entry.raw_serial().to_vec(), is_hold(entry)))
                 .collect(),
+            lineages: LineageRevocations::default(),
+            names_signer: false,
         };
+        for serial_number in list.entries.keys() {
+            list.lineages.insert_entry(serial_number);
+        }
         // A list whose tool has encoded the name differently still belongs to its signer.
         let mut issuers = Vec::from_iter(issuers);
         issuers.sort_by_key(|issuer| issuer.subject().as_raw() != list.issuer_name);
         let is_signer = |issuer: &&X509Certificate<'_>| list.is_signed_by(issuer.public_key().raw);
         if let Some(signer) = issuers.into_iter().find(is_signer) {
+            list.names_signer = signer.subject().as_raw() == list.issuer_name
+                && (list.issuer_key_id.is_none() || list.has_key_id_of(signer));
             list.issuer_name = signer.subject().as_raw().to_vec();
             list.issuer_key = Some(signer.public_key().raw.to_vec().into());
         }
@@ -106,30 +118,33 @@ impl RevocationList {
         find_subject_key_id(issuer).is_some_and(|id| self.issuer_key_id.as_deref() == Some(id))
     }
 
+    pub(super) fn is_signed_by_any(&self, issuers: &[X509Certificate<'_>]) -> bool {
+        (issuers.iter()).any(|issuer| self.issuer_key.as_deref() == Some(issuer.public_key().raw))
+    }
+
     fn is_signed_by(&self, key: &[u8]) -> bool {
         has_valid_signature(key, &self.signed_data, &self.signature)
     }
 
-    /// Whether the list has any certificate of `path`.
+    /// Whether the list has any certificate of `path`, or the lineage of its first one. Every authority of
+    /// the path may revoke that.
     pub(super) fn revokes_path(&self, path: &VerifiedPath<'_>) -> bool {
         let mut certificate: &webpki::Cert<'_> = path.end_entity();
+        let has_lineage = self.lineages.revokes_certificate(&certificate.der());
+        let revokes =
+            |certificate: &webpki::Cert<'_>,
+             get_issuer_key: &dyn Fn() -> SubjectPublicKeyInfoDer<'static>| {
+                (has_lineage || self.entries.contains_key(certificate.serial()))
+                    && parse_certificate(&certificate.der())
+                        .is_none_or(|parsed| self.has_issuer_of(&parsed, &get_issuer_key()))
+            };
         for issuer in path.intermediate_certificates() {
-            if self.revokes_certificate(certificate, || issuer.subject_public_key_info()) {
+            if revokes(certificate, &|| issuer.subject_public_key_info()) {
                 return true;
             }
             certificate = issuer;
         }
-        self.revokes_certificate(certificate, || webpki::spki_for_anchor(path.anchor()))
-    }
-
-    fn revokes_certificate(
-        &self,
-        certificate: &webpki::Cert<'_>,
-        get_issuer_key: impl Fn() -> SubjectPublicKeyInfoDer<'static>,
-    ) -> bool {
-        self.entries.contains_key(certificate.serial())
-            && parse_certificate(&certificate.der())
-                .is_none_or(|parsed| self.has_issuer_of(&parsed, &get_issuer_key()))
+        revokes(certificate, &|| webpki::spki_for_anchor(path.anchor()))
     }
 
     /// Whether this is a list of the authority that has signed `certificate` with `issuer_key`.
@@ -170,7 +185,11 @@ impl RevocationList {
     }
 
     pub(super) fn list_serial_numbers(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        (self.entries.keys()).map(|serial| (&self.issuer_name[..], &serial[..]))
+        (self
+            .entries
+            .keys()
+            .filter(|serial| !is_lineage_entry(serial)))
+        .map(|serial| (&self.issuer_name[..], &serial[..]))
     }
 
     fn has_same_issuer(&self, other: &Self) -> bool {
@@ -292,7 +311,7 @@ fn list_issuers(credentials: &Credentials) -> Vec<X509Certificate<'_>> {
 }
 
 /// Whether `signature` is that of `data`, by the key whose `SubjectPublicKeyInfo` is `key`.
-pub(crate) fn has_valid_signature(key: &[u8], data: &[u8], signature: &[u8]) -> bool {
+pub fn has_valid_signature(key: &[u8], data: &[u8], signature: &[u8]) -> bool {
     let mut algorithms = build_provider()
         .signature_verification_algorithms
         .all

@@ -54,7 +54,10 @@ impl RevocationBundle {
         let mut kept = Vec::<(RevocationList, &CertificateRevocationListDer<'static>)>::new();
         for der in self.lists.iter().chain(&other.lists) {
             let Some(list) = (RevocationList::parse(der, &issuers).ok())
-                .filter(RevocationList::has_known_issuer)
+                // A receiver that lacks an intermediate authority takes its list for that of the issuer it names.
+                .filter(|list| {
+                    list.names_signer || list.is_signed_by_any(&issuers[..anchor_count])
+                })
             else {
                 continue;
             };

@@ -32,7 +32,7 @@ use self::selection::{has_damaged_authority, has_valid_chain};
 use crate::{Credentials, EndpointError};
 
 pub(crate) use monitor::CredentialMonitor;
-pub use monitor::{CredentialStatus, create_verifier, expires_soon};
+pub use monitor::{CredentialStatus, EXPIRY_WARNING_PERIOD, create_verifier, expires_soon};
 pub(crate) use reloader::CredentialReloader;
 pub use reloader::{CLOSE_CODE_UNAUTHORIZED, IdentityTrial};
 pub use selection::IdentityCheck;

@@ -15,8 +15,8 @@ use trenza_proto::tls::{PeerVerifier, VerifierContext};
 use super::clock::Clock;
 use crate::{Credentials, PeerIdentity};
 
-/// A certificate expires soon within this time, or a third of its validity period if that is shorter.
-const WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A certificate [expires soon](expires_soon) within this time.
+pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 const WARNING_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 const MAX_REFUSED_PEER_COUNT: usize = 32;
 /// The longest common name (RFC 5280 appendix A.1).
@@ -32,7 +32,7 @@ pub struct CredentialStatus {
     pub ignores_system_clock: bool,
     /// When the endpoint's own chain expires.
     pub not_after: UnixTime,
-    /// Whether that is within 30 days, and within a third of the chain's validity period.
+    /// Whether that is within 30 days. A certificate that a server renews must also be overdue.
     pub expires_soon: bool,
     /// The connected peers of which the same is true, earliest expiry first.
     pub expiring_peers: Vec<Arc<PeerIdentity>>,
@@ -219,12 +219,14 @@ pub fn create_verifier(
     Ok(PeerVerifier::new(credentials)?.with_context(monitor))
 }
 
-/// Whether `identity` expires within 30 days of `now`, and within a third of its validity period.
+/// Whether the chain of `identity` expires within 30 days of `now`. If a server renews it, that must also be
+/// overdue, or a fleet with short validity periods would always warn.
 pub fn expires_soon(identity: &PeerIdentity, now: UnixTime) -> bool {
     let not_after = identity.not_after.as_secs();
     let remaining_s = not_after.saturating_sub(now.as_secs());
-    remaining_s <= WARNING_PERIOD.as_secs()
-        && remaining_s <= not_after.saturating_sub(identity.find_not_before().as_secs()) / 3
+    remaining_s <= EXPIRY_WARNING_PERIOD.as_secs()
+        && (remaining_s <= not_after.saturating_sub(identity.find_not_before().as_secs()) / 3
+            || !identity.is_renewed_automatically())
 }
 
 fn get_sort_key(identity: &PeerIdentity) -> (u64, &str) {

@@ -3,7 +3,7 @@
 //! TLS cannot change a connection's certificate. A connection therefore outlives its certificate if
 //! the same process has presented a later one, with the same name, in another handshake.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,9 +15,6 @@ use crate::PeerIdentity;
 pub(super) struct Renewals {
     /// By name: the latest identity of each process that also has connections with an earlier one.
     identities: HashMap<String, Vec<(Arc<PeerIdentity>, u64)>>,
-    /// Those of these processes, by name, that have since presented an earlier identity again, as after a
-    /// renewal that was not saved.
-    reverted: HashSet<(String, u64)>,
     /// Client: when it last asked its gateways for their certificates.
     last_query: Option<Instant>,
 }
@@ -29,7 +26,7 @@ impl Renewals {
     pub fn update(
         &mut self,
         peers: &[(Arc<PeerIdentity>, Option<u64>)],
-        mut presented: Vec<(Arc<PeerIdentity>, u64)>,
+        presented: Vec<(Arc<PeerIdentity>, u64)>,
     ) -> bool {
         let mut first_expiries = HashMap::new();
         for (peer, process) in peers {
@@ -48,22 +45,6 @@ impl Renewals {
             known.retain(is_renewal);
             !known.is_empty()
         });
-        let find_expiry = |name: &str, process: u64| {
-            let mut known = self.identities.get(name)?.iter();
-            known.find_map(|(identity, other)| (*other == process).then_some(identity.not_after))
-        };
-        (self.reverted).retain(|(name, process)| find_expiry(name, *process).is_some());
-        // The handshakes of one check have no order, and those that a renewal has overtaken are no reversal.
-        presented.sort_by_key(|(identity, _)| identity.not_after);
-        for (identity, process) in &presented {
-            if let Some(expiry) = find_expiry(identity.name(), *process) {
-                let key = (identity.name().to_owned(), *process);
-                match identity.not_after < expiry {
-                    true => self.reverted.insert(key),
-                    false => self.reverted.remove(&key),
-                };
-            }
-        }
         let mut has_new = false;
         for (identity, process) in presented.into_iter().filter(is_renewal) {
             let known = self
@@ -84,14 +65,10 @@ impl Renewals {
         (self.identities.values().flatten()).map(|(identity, _)| identity)
     }
 
-    /// Whether `process` has presented a later identity than `peer`, and still uses that.
+    /// Whether `process` has presented a later identity than `peer`.
     pub fn is_renewed(&self, peer: &PeerIdentity, process: Option<u64>) -> bool {
         let mut known = self.identities.get(peer.name()).into_iter().flatten();
-        known.any(|(new, other)| {
-            Some(*other) == process
-                && new.not_after > peer.not_after
-                && !self.reverted.contains(&(peer.name().to_owned(), *other))
-        })
+        known.any(|(new, other)| Some(*other) == process && new.not_after > peer.not_after)
     }
 
     /// The processes that have presented a renewed identity named `name`, which `is_valid` accepts.

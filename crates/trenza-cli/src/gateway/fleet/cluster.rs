@@ -36,6 +36,7 @@ use super::clock_offset::ClockOffset;
 use super::replication::Replication;
 use super::table::ForgottenVehicles;
 use super::{Fleet, read_clock_ms};
+use crate::certificates::Relay;
 use crate::config::{GatewayConfig, HostPort};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,6 +90,9 @@ struct Update<Vehicle> {
     /// Present in the first answer after each change.
     #[serde(skip_serializing_if = "Option::is_none")]
     forgotten: Option<ForgottenVehicles>,
+    /// The revocation lists as PEM, likewise, from a node with a certificate server.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revocations: Option<String>,
     metrics_listen: Option<SocketAddr>,
 }
 
@@ -113,6 +117,7 @@ pub struct Cluster {
     metrics_listen: Option<SocketAddr>,
     replication: Replication,
     store_claims: Arc<StoreClaims>,
+    certificates: Arc<Relay>,
     /// A random value by which a node recognizes an address as its own.
     instance: u64,
     credentials: CredentialSource,
@@ -133,6 +138,7 @@ impl Cluster {
         credentials: CredentialSource,
         fleet: &Arc<Fleet>,
         store_claims: &Arc<StoreClaims>,
+        certificates: &Arc<Relay>,
         runtime: Handle,
     ) -> Arc<Self> {
         let (_, recorded_addresses) = StateFile::open(config.state_directory.join("nodes.json"));
@@ -142,6 +148,7 @@ impl Cluster {
             metrics_listen: config.metrics_listen,
             replication: Replication::new(&fleet.events.history),
             store_claims: Arc::clone(store_claims),
+            certificates: Arc::clone(certificates),
             instance: rand::random(),
             credentials,
             verifier: OnceLock::new(),
@@ -166,6 +173,21 @@ impl Cluster {
                 sleep(POLL_INTERVAL).await;
             }
         });
+    }
+
+    /// Returns once every peer has answered or failed.
+    pub async fn wait_for_first_polls(&self) {
+        let has_result = |peer: &Peer| {
+            let state = peer.state.lock().unwrap();
+            state.answer.is_some() || state.error.is_some() || state.is_own_address
+        };
+        let is_complete = || {
+            let (addresses, peers) = (self.addresses.lock().unwrap(), self.peers.lock().unwrap());
+            (addresses.iter()).all(|address| peers.get(address).is_some_and(has_result))
+        };
+        while !is_complete() {
+            sleep(Duration::from_millis(5)).await;
+        }
     }
 
     pub fn set_peers(&self, config: &GatewayConfig) {
@@ -245,6 +267,8 @@ impl Cluster {
             spawn_replication(async move { cluster.replication.answer_queries(&peer).await });
         let (node_id, mut version, mut forgotten_version) = (self.fleet.node_id, 0, 0);
         let mut is_first = true;
+        let mut lists = self.certificates.watch_lists();
+        lists.iter_mut().for_each(watch::Receiver::mark_changed);
         while let Ok(request) = timeout(
             MESSAGE_TIMEOUT,
             read_message(&mut receive, MAX_REQUEST_LENGTH),
@@ -261,6 +285,10 @@ impl Cluster {
                     true => Selection::RelayedExcept([node_id].into()),
                     false => Selection::Own,
                 });
+            let revocations = (lists.as_mut())
+                .filter(|_| !matches!(selection, Selection::None))
+                .filter(|lists| lists.has_changed().unwrap_or_default())
+                .map(|lists| lists.borrow_and_update().to_pem());
             let vehicles = {
                 let table = self.fleet.table.lock().unwrap();
                 match selection {
@@ -282,6 +310,7 @@ impl Cluster {
                 stores: self.store_claims.list_own_claims(),
                 forgotten: (self.fleet.table.lock().unwrap())
                     .list_forgotten(&mut forgotten_version),
+                revocations,
                 metrics_listen: self.metrics_listen,
             };
             write_message(&mut send, &update).await?;
@@ -407,6 +436,9 @@ impl Cluster {
             if is_relay {
                 let delay = RELAY_DELAY_PER_VEHICLE * update.vehicles.len() as u32;
                 *self.relay_time.lock().unwrap() = Instant::now() + delay;
+            }
+            if let Some(text) = &update.revocations {
+                self.certificates.add_lists(text).await?;
             }
             self.store_claims.record_answer(address, update.stores);
             let offset_ms = clock_offset.record_message(read_clock_ms(), update.time_ms);

@@ -186,7 +186,7 @@ async fn enrol(
         .await
         .map_err(ClientError::Handshake)?;
     socket.set_nodelay(true).map_err(ClientError::Handshake)?;
-    Client::enrol(socket, token, key).await
+    Client::enrol(socket, token, Default::default(), key).await
 }
 
 /// Enrols `count` vehicles, 64 at a time, and calls `disturb` until they are done. Returns how long that took.
@@ -331,7 +331,7 @@ fn a_gateway_certificate_is_not_a_certificate_servers() {
     assert_eq!(result, Err(rustls::CertificateError::InvalidPurpose.into()));
 }
 
-fn create_enrol_command(testbed: &mut Testbed, token: &[u8]) -> Command {
+pub fn create_enrol_command(testbed: &mut Testbed, token: &[u8]) -> Command {
     let files = toml::toml! { tls = { certificate = "own.pem", private_key = "own.key" } };
     testbed.agents[0].merge_config(files).unwrap();
     let path = testbed.directory().join("token");
@@ -409,4 +409,71 @@ fn the_files_of_every_command_belong_to_the_owner_of_the_authority() {
     let mut command = Command::new("find");
     command.arg(directory).args(["!", "-uid", &owner]);
     assert_eq!(run_successfully(&mut command), "");
+}
+
+#[test]
+fn a_request_is_served_or_refused_for_its_real_reason() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let _server = start_server(&testbed);
+    for (key_options, expected) in [
+        ("ec -pkeyopt ec_paramgen_curve:P-521 -sha512", "200 "),
+        ("ec -pkeyopt ec_paramgen_curve:P-384 -sha512", "200 "),
+        (
+            "rsa:2048 -sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:digest",
+            "200 ",
+        ),
+        (
+            "rsa:2048 -sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:max",
+            "400 the request's signature algorithm",
+        ),
+        ("ed25519", "200 "),
+        ("rsa:1024", "400 the request's key has an unsupported"),
+        (
+            "ec -pkeyopt ec_paramgen_curve:secp256k1",
+            "400 the request's signature algorithm",
+        ),
+        (
+            "ec -pkeyopt ec_paramgen_curve:P-256 -sha224",
+            "400 the request's signature algorithm",
+        ),
+    ] {
+        let token = run_cert(&testbed, "token --name van");
+        let script = format!(
+            "create_request own van '{key_options}'; post simpleenroll own -u ':{}'; cat answer",
+            token.trim()
+        );
+        let output = run_script(&testbed, &script);
+        assert!(output.starts_with(expected), "{key_options}: {output}");
+    }
+}
+
+#[test]
+fn the_advice_for_a_network_that_a_vehicle_has_left_does_not_revoke_its_renewal() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let _server = start_server(&testbed);
+    run_cert(
+        &testbed,
+        "issue --role vehicle --name van --network 10.64.0.16/28",
+    );
+    run_cert(&testbed, "renewal --name van --network 10.64.0.32/28");
+    run_script(
+        &testbed,
+        "create_request new van; post simplereenroll new --cert pki/van.pem --key pki/van.key",
+    );
+    let reuse = "token --name truck --network 10.64.0.16/28";
+    assert_failure(
+        &mut create_cert_command(&testbed, reuse),
+        "with a new token, and only then revoke",
+    );
+    let token = run_cert(&testbed, "token --name van");
+    run_script(
+        &testbed,
+        &format!(
+            "create_request new van; post simpleenroll new -u ':{}'",
+            token.trim()
+        ),
+    );
+    run_cert(&testbed, "revoke --certificate pki/van.pem");
+    run_cert(&testbed, reuse);
+    assert_eq!(list_records(&testbed, "van")[2]["revoked"], false);
 }

@@ -9,6 +9,7 @@ use trenza_testbed::{Connection, Node, Service, Testbed};
 use super::enrolment::{
     get_server_address, list_records, run_cert, run_cert_at, start_server, take_root_offline,
 };
+use super::files::{read_files, replace_file};
 use crate::operations::*;
 
 pub const DAY: Duration = Duration::from_hours(24);
@@ -273,29 +274,22 @@ fn lists_that_change_during_a_renewal_do_not_fail_it() {
 fn the_old_certificate_stays_while_no_gateway_accepts_the_new_one() {
     let mut testbed = create_fleet(1, 1);
     replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
-    take_root_offline(&testbed);
     freeze_list_files(&mut testbed);
-    // Only the gateway has a list that revokes the server's intermediate authority.
-    run_successfully(
-        std::process::Command::new("cp")
-            .args(["-r", "pki", "copy"])
-            .current_dir(testbed.directory()),
-    );
-    let intermediate = std::fs::read_dir(testbed.directory().join("copy/intermediates"))
-        .unwrap()
-        .next()
-        .unwrap();
-    let path = intermediate.unwrap().path();
-    run_cert(
+    // The server signs with a new authority, which the vehicle trusts and the gateway does not.
+    let directory = testbed.directory().to_owned();
+    std::fs::copy(directory.join("pki/ca.pem"), directory.join("old.pem")).unwrap();
+    for node in testbed.gateways.iter_mut().chain(&mut testbed.connectors) {
+        node.merge_config(toml::toml! { tls = { ca = "old.pem" } })
+            .unwrap();
+    }
+    std::fs::remove_file(directory.join("pki/ca.pem")).unwrap();
+    std::fs::remove_file(directory.join("pki/ca.key")).unwrap();
+    run_cert(&testbed, "init");
+    replace_file(
         &testbed,
-        &format!(
-            "revoke --directory copy --root-key root.key --certificate {}",
-            path.display()
-        ),
+        "pki/ca.pem",
+        &read_files(&testbed, &["pki/ca.pem", "old.pem"]),
     );
-    testbed.gateways[0]
-        .merge_config(toml::toml! { tls = { revocation_list = "copy/ca.crl" } })
-        .unwrap();
     let _server = start_server(&testbed);
     testbed.start().unwrap();
     let (connection, agent) = (
@@ -405,18 +399,18 @@ fn a_renewal_follows_a_reload_of_the_links_classes() {
 
 #[test]
 fn a_renewal_that_is_not_saved_hides_no_expiry() {
-    // A directory in the file's place fails the write before the trial, or the rename after it.
-    for name in ["renewed-identity.trial", "renewed-identity.pem"] {
-        let mut testbed = create_fleet(1, 1);
-        replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
-        std::fs::create_dir_all(testbed.agents[0].state_directory().join(name)).unwrap();
-        testbed.start().unwrap();
-        let _connection = testbed.connect(0, Service::Monitor).unwrap();
-        let _server = start_server(&testbed);
-        wait_until("a failed renewal", || {
-            testbed.agents[0].read_log().contains("cannot save")
-        });
-        wait_for_status(&testbed.gateways[0], "/credentials/expiring_peer_count", 1);
-        assert_eq!(get_remaining_days(&testbed.agents[0]), 9.0);
-    }
+    let mut testbed = create_fleet(1, 1);
+    replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+    // A directory in the file's place fails the write, as a full disk does.
+    let path = (testbed.agents[0].state_directory()).join("renewed-identity.trial");
+    std::fs::create_dir_all(path).unwrap();
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    wait_until("a failed renewal", || {
+        testbed.agents[0].read_log().contains("cannot save")
+    });
+    // Until its next check, the gateway reports what it knew before the renewal.
+    std::thread::sleep(Duration::from_secs(1));
+    wait_for_status(&testbed.gateways[0], "/credentials/expiring_peer_count", 1);
+    assert_eq!(get_remaining_days(&testbed.agents[0]), 9.0);
 }

@@ -1,0 +1,185 @@
+//! Neither a restore nor a replacement of the authority undoes or misses a revocation.
+
+use std::process::Command;
+use std::time::SystemTime;
+
+use trenza_testbed::{Service, Testbed};
+
+use super::distribution::create_direct_fleet;
+use super::enrolment::{
+    create_enrol_command, list_records, run_cert, run_cert_at, start_server, take_root_offline,
+};
+use super::files::{copy_pair, read_files, replace_file, wait_for_log};
+use super::renewal::{DAY, replace_certificate};
+use crate::operations::*;
+
+fn copy_directory(testbed: &Testbed, from: &str, to: &str) {
+    // Running processes read `ca.pem` and their own files from `pki`, so only the records are removed.
+    let script = format!(
+        "mkdir -p {to}; rm -rf {to}/issued {to}/tokens {to}/intermediates; cp -r {from}/. {to}"
+    );
+    run_successfully(
+        Command::new("sh")
+            .args(["-ec", &script])
+            .current_dir(testbed.directory()),
+    );
+}
+
+fn create_check_command(testbed: &Testbed) -> Command {
+    testbed.agents[0].create_command("check")
+}
+
+#[test]
+fn a_revocation_covers_a_renewal_that_the_backup_lacks() {
+    for selection in [
+        "--name ambulance-001",
+        "--certificate pki/ambulance-001.pem",
+    ] {
+        let mut testbed = create_direct_fleet(1);
+        replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+        copy_directory(&testbed, "pki", "backup");
+        let server = start_server(&testbed);
+        testbed.start().unwrap();
+        wait_for_status(&testbed.agents[0], "/credentials/renewal/renewal_count", 1);
+        testbed.agents[0].start().unwrap();
+        let connection = testbed.connect(0, Service::Monitor).unwrap();
+        drop(server);
+        copy_directory(&testbed, "backup", "pki");
+        run_cert(&testbed, &format!("revoke {selection}"));
+        let _server = start_server(&testbed);
+        assert_read_reset(&connection.server);
+    }
+}
+
+#[test]
+fn a_name_that_the_backup_lacks_is_revoked_on_request() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    copy_directory(&testbed, "pki", "lost");
+    run_cert(&testbed, "issue --role vehicle --name van --directory lost");
+    copy_pair(&testbed, "lost/van", "pki/ambulance-001");
+    assert_failure(
+        &mut create_cert_command(&testbed, "revoke --name van"),
+        "--unrecorded",
+    );
+    run_successfully(&mut create_check_command(&testbed));
+    run_cert(&testbed, "revoke --name van --unrecorded");
+    assert_failure(&mut create_check_command(&testbed), "Revoked");
+}
+
+#[test]
+fn no_wrong_clock_spares_an_earlier_certificate_or_bars_a_later_one() {
+    for offset in ["+100d", "-100d"] {
+        let testbed = create_clean_testbed(1, 1, 200);
+        run_cert_at(&testbed, "revoke --name ambulance-001", offset);
+        assert_failure(&mut create_check_command(&testbed), "Revoked");
+        run_cert(
+            &testbed,
+            "issue --role vehicle --name ambulance-001 --renew",
+        );
+        run_successfully(&mut create_check_command(&testbed));
+    }
+}
+
+#[test]
+fn the_server_takes_back_the_revocations_that_a_restore_has_lost() {
+    let mut testbed = create_direct_fleet(1);
+    let token = run_cert(&testbed, "token --name ambulance-001");
+    copy_directory(&testbed, "pki", "backup");
+    run_cert(&testbed, "revoke --name ambulance-001");
+    let server = start_server(&testbed);
+    testbed.gateways[0].start().unwrap();
+    wait_for_status(&testbed.gateways[0], "/credentials/revoked_count", 1);
+    drop(server);
+    copy_directory(&testbed, "backup", "pki");
+    let _server = start_server(&testbed);
+    wait_until("the merged list", || {
+        list_records(&testbed, "ambulance-001")[0]["revoked"] == true
+    });
+    assert_failure(
+        &mut create_enrol_command(&mut testbed, token.as_bytes()),
+        "withdrawn",
+    );
+
+    let token = run_cert(&testbed, "token --name ambulance-001");
+    run_successfully(&mut create_enrol_command(&mut testbed, token.as_bytes()));
+    testbed.agents[0].start().unwrap();
+    testbed.connect(0, Service::Monitor).unwrap();
+}
+
+#[test]
+fn a_revoked_name_does_not_renew_into_a_new_authority() {
+    let mut testbed = create_direct_fleet(1);
+    replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+    run_cert(&testbed, "init --directory next");
+    for (path, parts) in [
+        ("pki/ca.pem", ["next/ca.pem", "pki/ca.pem"]),
+        ("pki/ca.crl", ["next/ca.crl", "pki/ca.crl"]),
+    ] {
+        replace_file(&testbed, path, &read_files(&testbed, &parts));
+    }
+    replace_file(
+        &testbed,
+        "pki/ca.key",
+        &read_files(&testbed, &["next/ca.key"]),
+    );
+    let mut revoke = create_cert_command(&testbed, "revoke --name ambulance-001");
+    assert_failure(&mut revoke, "an earlier authority");
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    wait_for_log(&testbed.agents[0], "answered 403");
+}
+
+#[test]
+fn no_token_goes_to_the_server_of_a_revoked_intermediate_authority() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    take_root_offline(&testbed);
+    let earlier_token = run_cert(&testbed, "token --name van");
+    copy_directory(&testbed, "pki", "own");
+    let mut paths = std::fs::read_dir(testbed.directory().join("own/intermediates")).unwrap();
+    let (path, options) = (
+        paths.next().unwrap().unwrap().path(),
+        "--directory own --root-key root.key",
+    );
+    run_cert(
+        &testbed,
+        &format!("revoke --certificate {} {options}", path.display()),
+    );
+    run_cert(&testbed, &format!("intermediate {options}"));
+    let later_token = run_cert(&testbed, "token --name van --directory own");
+    let _stolen_server = start_server(&testbed);
+    // The later token tells of the revocation, and for the earlier one the vehicle's list does.
+    for (token, list) in [(later_token, "pki/ca.crl"), (earlier_token, "own/ca.crl")] {
+        (testbed.agents[0].merge_config(toml::toml! { tls = { revocation_list = list } })).unwrap();
+        assert_failure(
+            &mut create_enrol_command(&mut testbed, token.as_bytes()),
+            "Revoked",
+        );
+    }
+}
+
+#[test]
+fn a_new_root_signs_and_the_earlier_intermediate_revokes_whatever_the_order_of_the_roots() {
+    for has_new_intermediate in [false, true] {
+        let mut testbed = create_clean_testbed(1, 2, 200);
+        take_root_offline(&testbed);
+        run_cert(&testbed, "issue --role vehicle --name van");
+        copy_pair(&testbed, "pki/van", "pki/ambulance-002");
+        let old = read_files(&testbed, &["pki/ca.pem"]);
+        std::fs::remove_file(testbed.directory().join("pki/ca.pem")).unwrap();
+        run_cert(&testbed, "init");
+        let new = read_files(&testbed, &["pki/ca.pem"]);
+        replace_file(&testbed, "new.pem", &new);
+        replace_file(&testbed, "pki/ca.pem", &(old + &new));
+        if has_new_intermediate {
+            take_root_offline(&testbed);
+        }
+        run_cert(
+            &testbed,
+            "issue --role vehicle --name ambulance-001 --renew",
+        );
+        (testbed.agents[0].merge_config(toml::toml! { tls = { ca = "new.pem" } })).unwrap();
+        run_successfully(&mut create_check_command(&testbed));
+        run_cert(&testbed, "revoke --name van");
+        assert_failure(&mut testbed.agents[1].create_command("check"), "Revoked");
+    }
+}
