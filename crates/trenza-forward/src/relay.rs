@@ -1,7 +1,6 @@
 //! Copies data between local sockets and QUIC streams, in the same way at both ends.
 
 pub mod dialer;
-pub mod open_order;
 pub mod poll_budget;
 pub mod stream;
 pub mod tcp;

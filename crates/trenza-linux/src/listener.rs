@@ -54,13 +54,21 @@ where
     F: Future<Output = io::Result<(S, A)>>,
 {
     loop {
+        let accepted = repeat_accept(&accept).await;
+        match check_descriptor(&accepted.0, priority) {
+            Ok(()) => return accepted,
+            Err(error) => warn!(%error, "refused a local connection"),
+        }
+    }
+}
+
+/// Repeats `accept` until it succeeds.
+pub async fn repeat_accept<T, F: Future<Output = io::Result<T>>>(accept: impl Fn() -> F) -> T {
+    loop {
         // A burst of connections must not keep the thread from its other tasks.
         tokio::task::yield_now().await;
         match accept().await {
-            Ok(accepted) => match check_descriptor(&accepted.0, priority) {
-                Ok(()) => return accepted,
-                Err(error) => warn!(%error, "refused a local connection"),
-            },
+            Ok(accepted) => return accepted,
             Err(error) => {
                 warn!(%error, "cannot accept a connection");
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;

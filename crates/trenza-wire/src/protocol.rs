@@ -155,6 +155,15 @@ impl Request {
     }
 }
 
+/// The position of a connection in a backlog, whose order the node restores before it connects to the service.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Serialize)]
+pub struct OrderTicket {
+    /// A random value that the connections of one backlog to one node share.
+    pub chain: u32,
+    /// Counts those connections from 0.
+    pub index: u64,
+}
+
 /// The answer to [`Request::Identify`].
 #[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 pub struct Identification {
@@ -235,12 +244,13 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// Each of these proves that no service has got a byte of the stream.
-    pub const UNDELIVERED: [Self; 3] = [
-        Self::UnknownService,
-        Self::ServiceNotConnected,
-        Self::ConnectorStopped,
-    ];
+    /// Whether a TCP connection's stream gets this code only before its service has got a byte.
+    pub fn precedes_delivery(self) -> bool {
+        !matches!(
+            self,
+            Self::ServiceUnreachable | Self::Unauthorized | Self::ConnectorGone
+        )
+    }
 
     /// Makes `error` say that its stream has had no connection to the service.
     pub fn mark_unconnected(mut error: anyhow::Error) -> anyhow::Error {

@@ -3,30 +3,38 @@
 mod coverage;
 mod descriptor_share;
 mod drain;
+mod exposure;
 mod feed;
-mod message;
+mod held_count;
 mod message_queue;
+mod record;
 mod resumable;
+mod schedule;
 mod service_state;
 mod tcp;
 mod udp_flow;
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{info, warn};
+use trenza::Connection;
 use trenza::resumable::Client;
 use trenza_forward::relay::TrafficCounters;
 use trenza_wire::protocol::Refusal;
-use trenza_wire::status::ForwardStatus;
+use trenza_wire::status::{ForwardStatus, Traffic};
 
+use self::coverage::Coverage;
 pub use self::feed::FeedSample;
 use self::feed::FeedState;
-use self::message_queue::MessageQueue;
+pub use self::held_count::{HeldCount, take_held_counts};
+pub use self::message_queue::MessageQueue;
 use self::service_state::ServiceStates;
 use super::dialer::{Dialer, Dialers};
 use super::failover::Failover;
@@ -38,17 +46,24 @@ pub struct Forward {
     config: ForwardConfig,
     pub dialer: Arc<Dialer>,
     client: Client,
-    /// Cancelled at SIGTERM, before `shutdown`.
-    drain: CancellationToken,
-    /// Has the listener's task until the drain is complete.
-    tcp_listeners: TaskTracker,
     failover: Arc<Failover>,
+    /// Has the listener's task, which `listener_end` ends.
+    tcp_listeners: TaskTracker,
+    listener_end: CancellationToken,
+    /// Cancelled before `removal` and `shutdown`.
+    drain: CancellationToken,
+    /// Resets the TCP connections that hold no message.
+    removal: CancellationToken,
+    /// Resets every connection and flow.
     shutdown: CancellationToken,
-    /// The TCP connections on plain streams.
-    plain_streams: TaskTracker,
-    /// Held by the oldest TCP connection that waits for a link.
-    coverage_lock: tokio::sync::Mutex<()>,
-    messages: MessageQueue,
+    /// The tasks of the TCP connections.
+    records: TaskTracker,
+    /// Those of them whose client has been found open during the drain.
+    resettable_count: AtomicUsize,
+    /// Each task waits until a gateway has the reset of a plain stream.
+    pending_resets: TaskTracker,
+    coverage: tokio::sync::Mutex<Coverage>,
+    pub messages: Arc<MessageQueue>,
     counters: Arc<TrafficCounters>,
     feed: Mutex<FeedState>,
     service_states: ServiceStates,
@@ -61,6 +76,7 @@ impl Forward {
         listener: Listener,
         dialers: &Arc<Dialers>,
         state_directory: &Path,
+        messages: Arc<MessageQueue>,
     ) -> Result<Arc<Self>> {
         let create = |listen| {
             let (purpose, class) = (config.service.as_str(), config.class.into());
@@ -74,13 +90,17 @@ impl Forward {
                 },
                 dialer,
                 client,
-                drain: CancellationToken::new(),
-                tcp_listeners: TaskTracker::new(),
                 failover,
+                tcp_listeners: TaskTracker::new(),
+                listener_end: CancellationToken::new(),
+                drain: CancellationToken::new(),
+                removal: CancellationToken::new(),
                 shutdown: CancellationToken::new(),
-                plain_streams: TaskTracker::new(),
-                coverage_lock: tokio::sync::Mutex::default(),
-                messages: MessageQueue::default(),
+                records: TaskTracker::new(),
+                resettable_count: AtomicUsize::new(0),
+                pending_resets: TaskTracker::new(),
+                coverage: tokio::sync::Mutex::default(),
+                messages,
                 counters: Arc::default(),
                 feed: Mutex::default(),
                 service_states: ServiceStates::default(),
@@ -106,6 +126,8 @@ impl Forward {
     }
 
     pub fn get_status(&self) -> ForwardStatus {
+        let traffic = self.counters.take_snapshot();
+        let dropped_count = self.messages.dropped_count.load(Relaxed);
         ForwardStatus {
             service: self.config.service.clone(),
             protocol: self.config.protocol,
@@ -115,15 +137,21 @@ impl Forward {
             service_state: self.get_service_state(),
             resumable: self.client.stats().into(),
             connection: self.dialer.get_status(),
-            traffic: self.counters.take_snapshot(),
+            traffic: Traffic {
+                dropped_message_count: traffic.dropped_message_count + dropped_count,
+                ..traffic
+            },
         }
     }
 
-    /// The rate is 0 if every working link bars the forward's class.
     fn has_working_connection(&self) -> bool {
         let connection = self.dialer.watch_connection().borrow().clone();
-        connection
-            .is_some_and(|each| !each.is_stalled() && each.rate_estimate(self.dialer.class) > 0)
+        connection.is_some_and(|each| self.can_carry_class(&each))
+    }
+
+    /// The rate is 0 if every working link bars the forward's class.
+    fn can_carry_class(&self, connection: &Connection) -> bool {
+        !connection.is_stalled() && connection.rate_estimate(self.dialer.class) > 0
     }
 
     fn record_close(&self, client: SocketAddr, result: Result<()>) {

@@ -91,9 +91,9 @@ impl StopRecords {
             (hex::encode(each.id().0), SessionRecord { used, unread })
         }));
         for (_, stream) in acceptor.list_stream_handles() {
-            let (id, codes) = (stream.id(), Refusal::UNDELIVERED.map(|each| each as u64));
+            let id = stream.id();
             let code = stream.reset_if_unread(Refusal::ConnectorStopped as u64);
-            if code.is_some_and(|code| codes.contains(&code))
+            if (code.and_then(Refusal::from_repr)).is_some_and(Refusal::precedes_delivery)
                 && let Some(session) = sessions.get_mut(&hex::encode(id.session.0))
             {
                 session.unread.insert(id.number);

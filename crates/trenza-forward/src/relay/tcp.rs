@@ -3,6 +3,7 @@
 //! The state machines `outbound` and `inbound` make the decisions, and this module moves the bytes.
 //! An error of the socket is an event for both, and by itself ends neither.
 
+mod client_state;
 mod inbound;
 mod input_check;
 mod input_copy;
@@ -36,12 +37,13 @@ pub use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes,
 use trenza_wire::backoff::Backoff;
 use trenza_wire::protocol::find_error_code;
 
+pub use self::client_state::{ClientState, MAX_MESSAGE_LENGTH};
 use self::inbound::Inbound;
-pub use self::input_copy::ReadAheadBudget;
+pub use self::input_copy::CopyBudget;
 use self::outbound::State;
 pub use self::snapshot::TcpSnapshot;
 use self::socket::Directions;
-pub use self::socket::{ClientTable, ProgramSocket};
+pub use self::socket::{ClientTable, ProgramSocket, log_dropped_message};
 pub use self::transport::Transport;
 use super::stream::{ByteReceiver, ByteSender, confirm_stream};
 
@@ -237,7 +239,11 @@ async fn copy_to_stream(socket: &ProgramSocket, send: &mut impl ByteSender) -> R
     let mut has_backlog = false;
     while !socket.inspect(|each| each.has_forwarded_fin) {
         let wait_for_input = async {
-            poll_fn(|context| socket.stream.poll_read_ready(context)).await?;
+            poll_fn(|context| match socket.has_pending_input() {
+                true => Poll::Ready(Ok(())),
+                false => socket.stream.poll_read_ready(context),
+            })
+            .await?;
             socket.wait_until(|each| each.outbound.may_forward()).await;
             io::Result::Ok(())
         };
@@ -288,6 +294,7 @@ async fn deliver_end(socket: &ProgramSocket, send: &mut impl ByteSender) -> Resu
         result = send.finished() => result?,
         false = report_progress => {}
     }
+    socket.limit_input_copy(send);
     socket.update(|each| each.outbound.handle_delivery());
     match has_fin {
         true => Ok(()),

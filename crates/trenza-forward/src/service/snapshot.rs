@@ -110,7 +110,8 @@ impl Service {
         send: &mut impl ByteSender,
         receive: &mut impl ByteReceiver,
     ) -> Result<()> {
-        let _permit = origin.vehicle.reserve_socket(origin.class)?;
+        // The limit's code would tell the agent that the service has got no byte.
+        let _permit = origin.vehicle.reserve_socket(origin.class).ok();
         let record = self.counters.start_record();
         let slot = socket
             .find_unconfirmed_peer()

@@ -17,6 +17,16 @@ const SYSTEM_SIZES: RangeInclusive<usize> = (10 << 10) + 1..=(512 << 10);
 /// system's allocator for medium sizes (`journal/connection-memory.md`).
 pub struct Allocator;
 
+/// Returns this thread's free memory to the kernel, which neither allocator does while the process is idle.
+pub fn release_free_memory() {
+    mimalloc::collect(true);
+    // SAFETY: the call has no precondition.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
+
 /// Where a block comes from.
 #[derive(Clone, Copy)]
 enum Source {

@@ -1,8 +1,7 @@
 //! Keeps new TCP connections out of an outage.
 //!
-//! Invariant: a connection that is accepted in a known outage gets its stream only after that, and once
-//! its connector, or a direct service's gateway, has answered since. If a gateway or the connector had crashed
-//! meanwhile, nobody could tell whether an earlier stream had arrived.
+//! Invariant: after a stall, a connection gets its stream only once its connector, or a direct service's
+//! gateway, has answered since. If that had crashed meanwhile, nobody could tell whether the stream had arrived.
 
 use std::time::Duration;
 
@@ -12,55 +11,81 @@ use trenza::Connection;
 
 use super::Forward;
 
-/// In an outage, the last packets of two gateways can be this far apart.
-const STANDBY_MARGIN: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 
+/// What the connections of a forward know about its latest stall.
+#[derive(Default)]
+pub(super) struct Coverage {
+    /// The primary connection, from its stall until its successor or it has been confirmed.
+    stalled: Option<Connection>,
+    /// The primary's ID and its latest packet, when a connector last answered through the standby.
+    detour: Option<(u64, Option<trenza_proto::Instant>)>,
+}
+
 impl Forward {
+    /// Cancel-safe.
     pub(super) async fn wait_for_coverage(&self) {
-        // The lock keeps the connections in order, and lets only one of them poll.
-        let _guard = self.coverage_lock.lock().await;
-        let mut stalled = None;
-        while let Some(primary) = self.find_stalled_primary() {
-            if self.has_standby_answered(&primary) {
-                return;
+        let (mut coverage, mut has_waited) = (self.coverage.lock().await, false);
+        loop {
+            let Some(primary) = self.find_stalled_primary() else {
+                let Some(connection) = coverage.stalled.clone() else {
+                    return;
+                };
+                self.confirm_primary(&connection).await;
+                (*coverage, has_waited) = (Coverage::default(), false);
+                continue;
+            };
+            coverage.stalled = Some(primary.clone());
+            if let Some(Ok(session)) = self.client.session().now_or_never() {
+                let paths = primary.paths().into_iter();
+                let stall = (
+                    primary.id(),
+                    paths.map(|path| path.link.last_received).max(),
+                );
+                if has_waited || (coverage.detour == Some(stall) && self.has_working_standby()) {
+                    coverage.detour = Some(stall);
+                    return;
+                }
+                // The client repeats the request through the standby, unless that is stalled too.
+                self.client.replace_session(session.label(), &primary);
             }
-            stalled = Some(primary);
+            has_waited = true;
             sleep(CHECK_INTERVAL).await;
         }
-        let Some(connection) = stalled else {
-            return;
-        };
-        if let Some(Ok(session)) = self.client.session().now_or_never() {
-            // If `connection` has closed, the request goes through its successor.
-            return self.client.replace_session(session.label(), &connection);
-        }
-        // Another connection's handshake with a restarted gateway ends this one's stall too.
+    }
+
+    /// A connection whose working links all bar the forward's class is stalled for the forward.
+    fn find_stalled_primary(&self) -> Option<Connection> {
+        let primary = self.dialer.watch_connection().borrow().clone();
+        primary.filter(|each| !self.can_carry_class(each) && each.close_reason().is_none())
+    }
+
+    /// Whether the forward has a connection, and none of its links works.
+    pub(super) fn is_in_outage(&self) -> bool {
+        (self.find_stalled_primary()).is_some_and(|primary| primary.is_stalled())
+    }
+
+    /// The stall of `connection` has ended, or the dialer has replaced it.
+    async fn confirm_primary(&self, connection: &Connection) {
         let mut primary = self.dialer.watch_connection();
         let is_replaced =
             |each: &Option<Connection>| each.as_ref().map(Connection::id) != Some(connection.id());
-        tokio::select! {
-            _ = connection.ping_peer() => {}
-            () = primary.wait_for(is_replaced).map(drop) => {}
+        match self.client.session().now_or_never() {
+            // The dialer's next connection repeats the session's request.
+            _ if is_replaced(&primary.borrow()) => {}
+            // The session may have come through the standby, from a connector of another site.
+            Some(Ok(_)) => self.client.repeat_session_request(),
+            // The request may wait for a standby that has failed.
+            None => self.client.replace_session(&[], connection),
+            // Another connection's handshake with a restarted gateway ends this one's stall too.
+            Some(Err(_)) => tokio::select! {
+                _ = connection.ping_peer() => {}
+                () = primary.wait_for(is_replaced).map(drop) => {}
+            },
         }
     }
 
-    fn find_stalled_primary(&self) -> Option<Connection> {
-        let primary = self.dialer.watch_connection().borrow().clone();
-        primary.filter(|each| each.is_stalled() && each.close_reason().is_none())
-    }
-
-    /// The standby's links can fail seconds after the primary's, so only a packet shows that it works.
-    fn has_standby_answered(&self, primary: &Connection) -> bool {
-        let get_receive_time = |each: &Connection| {
-            each.paths()
-                .iter()
-                .map(|path| path.link.last_received)
-                .max()
-        };
-        let min_time = get_receive_time(primary).map(|time| time + STANDBY_MARGIN);
-        self.client.has_session()
-            && matches!(self.dialer.endpoint.standby().now_or_never(), Some(Ok(standby))
-                if !standby.is_stalled() && get_receive_time(&standby) > min_time)
+    fn has_working_standby(&self) -> bool {
+        matches!(self.dialer.endpoint.standby().now_or_never(), Some(Ok(standby)) if self.can_carry_class(&standby))
     }
 }

@@ -1,43 +1,48 @@
-//! What a TCP forward still does after SIGTERM.
+//! How a TCP forward ends, at SIGTERM or after a reload.
 //!
-//! Invariant: the agent resets a connection whose client may have written and closed only after
-//! [`DRAIN_TIMEOUT`], because that client sees no error.
+//! Invariant: a stopping agent resets a connection whose client may have written and closed only after
+//! [`DRAIN_TIMEOUT`], because that client sees no error. A reload resets none.
 
-use std::os::fd::AsRawFd;
-use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use trenza_forward::relay::tcp::{ClientTable, ProgramSocket};
-use trenza_linux::tcp_info::count_unread_bytes;
 
 use super::Forward;
-use crate::config::ClassName;
 
 /// With the 2 s for the resets, it is below the 10 s after which container runtimes kill a process.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-const CHECK_INTERVAL: Duration = Duration::from_millis(20);
+pub(super) const DRAIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Forward {
+    /// Refuses new clients, unless a successor has the listener.
+    pub async fn close_listener(&self) {
+        self.listener_end.cancel();
+        self.tcp_listeners.close();
+        self.tcp_listeners.wait().await;
+        self.records.close();
+    }
+
     /// Refuses new clients, and waits for the messages of those that may have closed.
     pub async fn drain(&self) {
         self.drain.cancel();
-        self.tcp_listeners.close();
-        let _ = timeout(DRAIN_TIMEOUT, self.tcp_listeners.wait()).await;
+        let wait_for_messages = async {
+            self.close_listener().await;
+            while self.records.len() > self.resettable_count.load(Relaxed) {
+                sleep(DRAIN_CHECK_INTERVAL).await;
+            }
+        };
+        let _ = timeout(DRAIN_TIMEOUT, wait_for_messages).await;
     }
 
-    pub(super) async fn wait_for_messages(&self, clients: &Mutex<ClientTable>) {
-        // Flow control can hold a FIN back behind unread bytes. A feed's backlog is no message.
-        let has_backlog = |socket: &ProgramSocket| {
-            self.config.class != ClassName::Realtime
-                && count_unread_bytes(socket.as_raw_fd()).is_ok_and(|count| count > 0)
-        };
-        // A successor's clients are in the table too, and could keep this task for ever.
-        while !self.shutdown.is_cancelled()
-            && (clients.lock().unwrap().list_sockets())
-                .any(|each| each.has_complete_message() || has_backlog(&each))
-        {
-            sleep(CHECK_INTERVAL).await;
-        }
+    /// For a forward that a reload has removed. It resets the open clients, and keeps the messages.
+    pub async fn reset_open_clients(&self) {
+        self.drain().await;
+        self.removal.cancel();
+    }
+
+    /// Returns once the listener is closed, and every TCP connection has ended.
+    pub async fn wait_for_connections(&self) {
+        self.records.wait().await;
     }
 }

@@ -1,32 +1,23 @@
 //! A forward's use of resumable streams, which it has if the gateway reaches its service through a
 //! connector.
 
-use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::FutureExt;
 use tokio::time::timeout;
 use trenza::resumable::{
-    Client, ClientConfig, Receiver, Rejection, Reopener, Sender, Session, SessionError,
-    StreamError, StreamKind,
+    Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
 };
-use trenza_forward::relay::tcp::{MESSAGE_TIMEOUT, ProgramSocket};
 use trenza_wire::protocol::{InstanceId, Refusal, Request, compute_credit_group, encode_message};
 use trenza_wire::status::SessionState;
 
 use super::Forward;
-use super::feed::FeedFlow;
-use super::message::{Exposure, Failure};
-use super::tcp::{relay_socket, repeat_search};
 use crate::agent::dialer::{ACQUIRE_TIMEOUT, Dialer};
 use crate::agent::failover::InstanceWatch;
 use crate::config::ForwardConfig;
 
 pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
-/// The credit of a resumable stream that its connector has not read yet.
-const INITIAL_WINDOW: u64 = 64 << 10;
 
 /// Starts asking each of the dialer's gateways for a session with the forward's service.
 pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
@@ -52,8 +43,14 @@ impl Forward {
     pub async fn stop(&self) {
         self.flush_feed_marker().await;
         self.shutdown.cancel();
-        self.plain_streams.close();
-        tokio::join!(self.client.deliver_resets(), self.plain_streams.wait());
+        self.records.close();
+        let end_records = async {
+            self.records.wait().await;
+            self.pending_resets.close();
+            let held_count = &self.messages.held_count;
+            tokio::join!(self.pending_resets.wait(), held_count.flush_count());
+        };
+        tokio::join!(self.client.deliver_resets(), end_records);
     }
 
     /// Ends the tasks of a forward that has [stopped](Self::stop), while the agent continues.
@@ -80,80 +77,6 @@ impl Forward {
         }
     }
 
-    pub(super) async fn relay_resumable_tcp(
-        &self,
-        session: &Session,
-        socket: &Arc<ProgramSocket>,
-        feed_flow: &FeedFlow<'_>,
-    ) -> Result<(), Failure> {
-        let (mut sender, mut receiver, mut watch) =
-            self.open_resumable_stream(session, StreamKind::Bytes)?;
-        let reopener = Reopener::new(&sender);
-        socket.keep_input(INITIAL_WINDOW);
-        let error = tokio::select! {
-            biased;
-            result = relay_socket(socket, &mut sender, &mut receiver, feed_flow) => match result {
-                Ok(()) => return Ok(()),
-                Err(error) => error,
-            },
-            Err(error) = self.follow_sessions(&reopener, socket, &mut watch) => {
-                sender.reset(0);
-                return Err(Failure::unsent(error));
-            }
-            // A gateway's refusal of one attachment says nothing about the others.
-            () = self.outlast_silence(&reopener, socket) => {
-                let error = receiver.failed().now_or_never().unwrap_or(StreamError::PeerGone);
-                let (error, exposure) = (error.into(), Exposure::Unknown);
-                return Err(Failure { error, exposure });
-            }
-            () = self.shutdown.cancelled() => anyhow!(SHUTDOWN_REASON),
-        };
-        sender.reset(0);
-        Err(match error.downcast_ref() {
-            Some(StreamError::PeerGone | StreamError::Rejected(Rejection::UnknownSession)) => {
-                let exposure = Exposure::Recorded(watch.instance, sender.id());
-                Failure { error, exposure }
-            }
-            _ => error.into(),
-        })
-    }
-
-    /// Reopens a stream whose connector has ended without seeing it, as during an outage of the vehicle.
-    async fn follow_sessions(
-        &self,
-        reopener: &Reopener,
-        socket: &ProgramSocket,
-        watch: &mut Arc<InstanceWatch>,
-    ) -> Result<Infallible> {
-        loop {
-            reopener.wait_for_session_end(&self.client).await;
-            // Boxed so that the task of an idle connection keeps no room for it.
-            let session = Box::pin(repeat_search(socket, || self.find_session())).await?;
-            let session = session.context("the service is no longer behind a connector")?;
-            let (instance, prefix) = self.encode_attach_prefix(&session)?;
-            let id = reopener.reopen_stream(&session, prefix.into());
-            *watch = self.failover.watch_instance(instance, Some(id.session));
-        }
-    }
-
-    /// Keeps a message with a connector that no gateway reaches, since only that process knows whether
-    /// it has delivered it. Returns once it has failed the stream, which for an open client is at once.
-    async fn outlast_silence(&self, reopener: &Reopener, socket: &ProgramSocket) {
-        let mut deadline = None;
-        loop {
-            reopener.wait_until_unreachable().await;
-            let now = Instant::now();
-            let keeps_waiting = now < *deadline.get_or_insert(now + MESSAGE_TIMEOUT)
-                && !socket.is_message_answered()
-                // Boxed so that the task of an idle connection keeps no room for it.
-                && Box::pin(socket.check_for_message(&self.messages.read_ahead)).await;
-            reopener.decide_failure(keeps_waiting);
-            if !keeps_waiting {
-                return;
-            }
-        }
-    }
-
     pub(super) fn is_connector_silent(&self, session: &Session) -> bool {
         let instance = session.label().try_into().map(InstanceId);
         instance.is_ok_and(|each| self.failover.watch_instance(each, None).is_silent())
@@ -164,18 +87,22 @@ impl Forward {
         match timeout(ACQUIRE_TIMEOUT, self.wait_for_session()).await {
             Ok(Err(SessionError::Refused(_))) => Ok(None),
             Ok(result) => Ok(Some(result?)),
-            Err(_) => match self.dialer.get_status().gateway {
-                Some(gateway) => {
-                    bail!("no connector answered through {gateway} within {ACQUIRE_TIMEOUT:?}")
-                }
-                None => Err(self.dialer.describe_timeout()),
-            },
+            Err(_) => Err(self.describe_session_timeout()),
+        }
+    }
+
+    pub(super) fn describe_session_timeout(&self) -> anyhow::Error {
+        match (self.dialer.get_status().gateway, self.get_session_state()) {
+            (Some(gateway), SessionState::Pending) => {
+                anyhow!("no connector answered through {gateway} within {ACQUIRE_TIMEOUT:?}")
+            }
+            _ => self.dialer.describe_timeout(),
         }
     }
 
     /// Fails only with the refusal of the connection that a plain stream would now use. A stream
     /// stays plain for its lifetime, and an earlier gateway may not have had the connector.
-    async fn wait_for_session(&self) -> Result<Session, SessionError> {
+    pub(super) async fn wait_for_session(&self) -> Result<Session, SessionError> {
         let mut connections = self.dialer.watch_connection();
         loop {
             let connection = connections.borrow_and_update().clone();
@@ -201,7 +128,7 @@ impl Forward {
     }
 
     /// Also returns the process that has issued `session`.
-    fn encode_attach_prefix(&self, session: &Session) -> Result<(InstanceId, Vec<u8>)> {
+    pub(super) fn encode_attach_prefix(&self, session: &Session) -> Result<(InstanceId, Vec<u8>)> {
         let instance = (session.label().try_into().map(InstanceId))
             .context("the session's label is no instance ID")?;
         let prefix = encode_message(&Request::Attach {

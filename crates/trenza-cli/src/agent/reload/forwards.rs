@@ -1,9 +1,11 @@
 //! Replaces the forwards of a running agent.
 //!
-//! Invariant: a TCP connection lasts while a forward has its service and its address. If other keys of that
-//! forward change, they apply to new connections, and its predecessor keeps the existing ones. An address
-//! that stays keeps its socket.
+//! Invariant: a TCP forward's queue lasts while a forward has its service, and its open connections while
+//! that forward also has its port. Changed keys apply to new connections, and the predecessor keeps the
+//! existing ones. No reload drops a message. An address that stays keeps its socket.
 
+use std::collections::HashMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +13,13 @@ use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
-use crate::agent::forward::Forward;
+use crate::agent::forward::{Forward, HeldCount, MessageQueue, take_held_counts};
 use crate::agent::listener::{Listener, WeakListener};
 use crate::agent::{Agent, STOP_TIMEOUT};
 use crate::config::{ForwardConfig, Protocol};
 
-/// How often a predecessor is checked for connections.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a predecessor checks that a reload has not removed its successor.
+const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Entry {
@@ -33,6 +35,8 @@ pub struct ForwardSet {
     pub listening: Vec<Entry>,
     /// Those without a listener, which have yet to be stopped.
     pub retired: Vec<Arc<Forward>>,
+    /// By service, the messages that the previous process has held at its end, until a forward counts them.
+    inherited_counts: Option<HashMap<String, u64>>,
 }
 
 fn shares_port(first: &ForwardConfig, second: &ForwardConfig) -> bool {
@@ -40,11 +44,24 @@ fn shares_port(first: &ForwardConfig, second: &ForwardConfig) -> bool {
     port != 0 && (first.protocol, port) == (second.protocol, second.listen.port())
 }
 
-fn is_successor(new: &ForwardConfig, old: &ForwardConfig) -> bool {
-    let is_tcp = [new, old]
-        .iter()
-        .all(|config| config.protocol == Protocol::Tcp);
-    is_tcp && (&new.service, new.listen) == (&old.service, old.listen)
+/// Removes from `unmatched` the forward that `new` succeeds, unless `others` has one with that address.
+fn take_predecessor<'a>(
+    new: &ForwardConfig,
+    others: &[ForwardConfig],
+    unmatched: &mut Vec<&'a Entry>,
+) -> Option<&'a Entry> {
+    let has_service = |first: &ForwardConfig, second: &ForwardConfig| {
+        first.service == second.service && [first.protocol, second.protocol] == [Protocol::Tcp; 2]
+    };
+    let has_address = |old: &Entry, new: &ForwardConfig| {
+        has_service(&old.config, new) && old.config.listen == new.listen
+    };
+    let has_moved = |old: &&Entry| {
+        has_service(&old.config, new) && !others.iter().any(|other| has_address(old, other))
+    };
+    let index = (unmatched.iter().position(|old| has_address(old, new)))
+        .or_else(|| unmatched.iter().position(has_moved))?;
+    Some(unmatched.remove(index))
 }
 
 /// Returns a listener for each of `configs`: that of an `obsolete` forward with its address, or a new
@@ -85,11 +102,19 @@ impl Agent {
         let added = Vec::from_iter(added.filter(|(index, _)| entries[*index].is_none()));
         let listeners = acquire_listeners(&added, &obsolete)?;
         let state_directory = &self.get_config().state_directory;
+        let mut unmatched = Vec::from_iter(&obsolete);
         for ((index, config), listener) in added.into_iter().zip(listeners) {
+            let messages = match take_predecessor(config, configs, &mut unmatched) {
+                Some(old) => Arc::clone(&old.forward.messages),
+                None => self.create_queue(config, state_directory),
+            };
+            let weak_listener = listener.downgrade();
+            let forward =
+                Forward::spawn(config, listener, &self.dialers, state_directory, messages);
             entries[index] = Some(Entry {
                 config: config.clone(),
-                listener: listener.downgrade(),
-                forward: Forward::spawn(config, listener, &self.dialers, state_directory)?,
+                listener: weak_listener,
+                forward: forward?,
             });
         }
         let set = &mut *self.forwards.lock().unwrap();
@@ -105,15 +130,36 @@ impl Agent {
         Ok(())
     }
 
-    /// Waits until the forward has no successor or no connection.
+    fn create_queue(&self, config: &ForwardConfig, state_directory: &Path) -> Arc<MessageQueue> {
+        let set = &mut *self.forwards.lock().unwrap();
+        let counts =
+            (set.inherited_counts).get_or_insert_with(|| take_held_counts(state_directory));
+        let dropped_count = (config.protocol == Protocol::Tcp)
+            .then(|| counts.remove(config.service.as_str()))
+            .flatten();
+        let held_count = HeldCount::spawn(state_directory, &config.service);
+        MessageQueue::new(held_count, dropped_count.unwrap_or(0))
+    }
+
+    /// Waits until the forward has no TCP connection.
     async fn stop_retired_forward(self: Arc<Self>, config: ForwardConfig, forward: Arc<Forward>) {
         let has_successor = || {
             let set = self.forwards.lock().unwrap();
-            (set.listening.iter()).any(|new| is_successor(&new.config, &config))
+            (set.listening.iter()).any(|new| {
+                Arc::ptr_eq(&new.forward.messages, &forward.messages)
+                    && new.config.listen.port() == config.listen.port()
+            })
         };
-        forward.drain().await;
-        while has_successor() && forward.get_status().traffic.active_count > 0 {
-            sleep(IDLE_CHECK_INTERVAL).await;
+        let follow_successor = async {
+            while has_successor() {
+                sleep(SUCCESSOR_CHECK_INTERVAL).await;
+            }
+            forward.reset_open_clients().await;
+        };
+        forward.close_listener().await;
+        tokio::select! {
+            () = forward.wait_for_connections() => {}
+            () = follow_successor => forward.wait_for_connections().await,
         }
         let _ = timeout(STOP_TIMEOUT, forward.stop()).await;
         forward.close();

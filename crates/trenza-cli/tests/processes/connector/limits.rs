@@ -1,6 +1,6 @@
 //! A vehicle with very many connections, directly and through a connector.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
@@ -36,7 +36,7 @@ fn a_connection_beyond_the_limit_is_reset_and_another_class_connects() {
     let timeout = Some(trenza_testbed::WAIT_TIMEOUT);
     SockRef::from(&listener).set_read_timeout(timeout).unwrap();
     let dial = || std::net::TcpStream::connect(forward).unwrap();
-    let _connections = Vec::from_iter(
+    let mut connections = Vec::from_iter(
         (0..8192).map(|_| (dial(), retry_interrupted(|| listener.accept()).unwrap())),
     );
     let excess = dial();
@@ -51,13 +51,16 @@ fn a_connection_beyond_the_limit_is_reset_and_another_class_connects() {
     client.shutdown(std::net::Shutdown::Write).unwrap();
     drop(client);
     agent.send_signal(rustix::process::Signal::CONT).unwrap();
-    let index = get_status(agent)["forwards"].as_array().unwrap().len() - 1;
-    wait_for_status(
-        agent,
-        &format!("/forwards/{index}/dropped_message_count"),
-        1,
-    );
+    wait_until("the refusal", || {
+        agent.read_log().contains("keeping a message")
+    });
     testbed.connect(0, Service::Monitor).unwrap();
+
+    connections.truncate(8000);
+    let mut message = Vec::new();
+    let (mut server, _) = retry_interrupted(|| listener.accept()).unwrap();
+    server.read_to_end(&mut message).unwrap();
+    assert_eq!(message, b"message");
 }
 
 #[test]

@@ -3,37 +3,57 @@
 //! Invariant: the relay reads `bytes[position..]` before any byte of the socket. While `is_whole`
 //! holds, `bytes` is everything that has been taken from the socket.
 
+use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use trenza_linux::peer_socket::is_peer_open;
+use socket2::SockRef;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use super::client_state::ClientState;
 use super::inbound::Inbound;
+use super::read_tcp_info;
 use super::socket::ProgramSocket;
-use super::{CHUNK_LENGTH, count_unread_bytes, read_tcp_info};
 use crate::relay::dialer::CONNECT_TIMEOUT;
 use crate::relay::stream::ByteSender;
 
 /// A copy is kept for as long as its stream's peer has acknowledged no more than this.
 const MIN_COPY_LENGTH: u64 = 64 << 10;
-/// A longer one is kept until a node that cannot connect to the service has said so.
+/// An open client's longer copy is kept until a node that cannot connect to the service has said so.
 const LONG_COPY_TIMEOUT: Duration = CONNECT_TIMEOUT.saturating_mul(3);
-/// Fewer unread bytes than this cannot have closed the socket's receive window.
-const MIN_BACKLOG_LENGTH: u64 = 15 << 10;
-/// The time for a client's kernel to use a window that has opened, on the vehicle's network.
-const WINDOW_UPDATE_DELAY: Duration = Duration::from_millis(20);
-/// After a backlog, this many of those delays cover a lost segment, which Linux repeats after 200 ms.
-const BACKLOG_CHECK_COUNT: u32 = 15;
 
-/// Limits the bytes that the sockets of one listener read ahead of their streams.
-#[derive(Clone)]
-pub struct ReadAheadBudget(Arc<Semaphore>);
+/// Limits the memory of the input copies of several sockets.
+pub struct CopyBudget {
+    bytes: Arc<Semaphore>,
+    /// Several endless streams would share the bytes, and none of them would exceed a message's length.
+    reader: Semaphore,
+}
 
-impl ReadAheadBudget {
+/// The exclusive right to read ahead within a [`CopyBudget`].
+pub(super) struct Reader<'a> {
+    budget: &'a CopyBudget,
+    _permit: SemaphorePermit<'a>,
+}
+
+impl CopyBudget {
     pub fn new(length: usize) -> Self {
-        Self(Arc::new(Semaphore::new(length)))
+        Self {
+            bytes: Arc::new(Semaphore::new(length)),
+            reader: Semaphore::new(1),
+        }
+    }
+
+    pub(super) fn try_start_reading(&self) -> Option<Reader<'_>> {
+        Some(Reader {
+            budget: self,
+            _permit: self.reader.try_acquire().ok()?,
+        })
+    }
+
+    fn try_reserve(&self, length: u64) -> Option<OwnedSemaphorePermit> {
+        let length = length.try_into().ok()?;
+        Arc::clone(&self.bytes).try_acquire_many_owned(length).ok()
     }
 }
 
@@ -47,7 +67,10 @@ pub(super) struct InputCopy {
     stream_window: u64,
     /// When the peer had acknowledged more than [`MIN_COPY_LENGTH`].
     long_copy_time: Option<Instant>,
-    permits: Vec<OwnedSemaphorePermit>,
+    /// For the bytes that were read ahead.
+    read_permits: Vec<OwnedSemaphorePermit>,
+    /// See [`ProgramSocket::retain_input_copy`].
+    retention_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl InputCopy {
@@ -71,11 +94,11 @@ impl InputCopy {
     }
 
     /// Returns whether the copy is still needed.
-    fn handle_backlog(&mut self, now: Instant, unacknowledged_length: u64) -> bool {
+    fn handle_backlog(&mut self, now: Instant, unacknowledged_length: u64, is_open: bool) -> bool {
         let length = (self.position as u64).saturating_sub(unacknowledged_length);
         if length > MIN_COPY_LENGTH {
             self.is_whole &= length <= self.stream_window
-                && now < *self.long_copy_time.get_or_insert(now) + LONG_COPY_TIMEOUT;
+                && !(is_open && now >= *self.long_copy_time.get_or_insert(now) + LONG_COPY_TIMEOUT);
         }
         self.is_whole || self.has_pending_bytes()
     }
@@ -102,8 +125,7 @@ impl ProgramSocket {
             })
     }
 
-    /// Makes the next relay start with the client's first byte. It needs [`can_rewind`](Self::can_rewind)
-    /// and [`check_for_message`](Self::check_for_message), which leaves the socket readable.
+    /// Makes the next relay start with the client's first byte. It needs [`can_rewind`](Self::can_rewind).
     pub fn rewind(&self) {
         self.update(|each| {
             if let Some(copy) = &mut each.input_copy {
@@ -120,96 +142,55 @@ impl ProgramSocket {
         self.inspect(|each| each.outbound.is_delivered()) && self.has_output()
     }
 
-    /// Whether the client may have written and closed, so that it would not see a reset. If not, the
-    /// caller must reset it. Only on this host does a shutdown differ from a close.
-    pub async fn check_for_message(&self, budget: &ReadAheadBudget) -> bool {
-        if self.is_client_open() == Some(true) {
-            return false;
-        }
-        let has_fin = self.find_fin(budget).await;
-        (self.is_client_open()).map_or(has_fin, |is_open| {
-            !is_open && self.count_received_bytes() > 0
-        })
-    }
-
-    /// Like [`check_for_message`](Self::check_for_message), but reads nothing, and so misses a hidden FIN.
-    pub fn has_closed_message(&self) -> bool {
-        self.has_complete_message() && self.is_client_open() != Some(true)
-    }
-
-    /// Whether flow control may hold back the FIN of a client that has closed.
-    pub(super) fn may_hide_fin(&self) -> bool {
-        let has_backlog =
-            || count_unread_bytes(self.as_raw_fd()).unwrap_or(0) >= MIN_BACKLOG_LENGTH;
-        self.is_client_open()
-            .map_or_else(has_backlog, |is_open| !is_open)
-    }
-
-    /// The memory that the copy takes.
+    /// The length of the copy.
     pub fn count_copied_bytes(&self) -> usize {
-        self.inspect(|each| (each.input_copy.as_ref()).map_or(0, |copy| copy.bytes.capacity()))
+        self.inspect(|each| (each.input_copy.as_ref()).map_or(0, |copy| copy.bytes.len()))
     }
 
-    fn is_client_open(&self) -> Option<bool> {
-        is_peer_open(
-            self.stream.local_addr().ok()?,
-            self.stream.peer_addr().ok()?,
-        )
+    /// Drops the copy of a message that the stream's peer has, unless `budget` has room for it. A node of
+    /// release 0.5 can still refuse such a message, and so can any direct service's gateway if it is short.
+    pub fn retain_input_copy(&self, budget: &CopyBudget) {
+        self.update(|each| {
+            each.input_copy.take_if(|copy| {
+                copy.retention_permit = None;
+                copy.retention_permit = budget.try_reserve(copy.bytes.len() as u64);
+                copy.retention_permit.is_none()
+            })
+        });
     }
 
-    /// Flow control can hold a FIN back, so this reads a backlog into the copy, until the client's kernel
-    /// has had the time to send more. One that exceeds `budget` may have a FIN.
-    async fn find_fin(&self, budget: &ReadAheadBudget) -> bool {
-        // The relay may just have emptied a socket whose client has much more.
-        let mut check_count = u32::from(self.count_received_bytes() >= MIN_BACKLOG_LENGTH);
-        while !self.has_complete_message() {
-            let length = count_unread_bytes(self.as_raw_fd()).unwrap_or(0);
-            if length >= MIN_BACKLOG_LENGTH {
-                check_count = BACKLOG_CHECK_COUNT;
-            }
-            if check_count == 0 {
-                return self.has_complete_message();
-            }
-            check_count -= 1;
-            let Ok(permit) = Arc::clone(&budget.0).try_acquire_many_owned(length as u32) else {
-                return true;
-            };
-            if self.read_ahead(permit).is_err() {
-                self.record_reset();
-                return self.has_complete_message();
-            }
-            tokio::time::sleep(WINDOW_UPDATE_DELAY).await;
+    /// Moves the socket's unread bytes into the copy, and returns whether the budget has allowed that.
+    pub(super) fn read_ahead(&self, reader: &Reader<'_>) -> bool {
+        let length = self.count_unread_bytes();
+        let Some(permit) = reader.budget.try_reserve(length) else {
+            return false;
+        };
+        let result = self.update(|each| {
+            let copy = each.input_copy.get_or_insert_default();
+            copy.is_whole |= each.read_length == 0;
+            copy.read_permits.push(permit);
+            let start = copy.bytes.len();
+            let result = (&*SockRef::from(&self.stream))
+                .take(length)
+                .read_to_end(&mut copy.bytes);
+            each.read_length += (copy.bytes.len() - start) as u64;
+            each.backlog_time = Some(Instant::now());
+            result
+        });
+        if result.is_err_and(|error| error.kind() != std::io::ErrorKind::WouldBlock) {
+            self.record_reset();
         }
         true
-    }
-
-    /// Reads as many bytes as `permit` allows, which the socket has.
-    fn read_ahead(&self, permit: OwnedSemaphorePermit) -> std::io::Result<()> {
-        let (mut buffer, mut length) = (vec![0; CHUNK_LENGTH], permit.num_permits());
-        self.update(|each| {
-            let copy = each.input_copy.get_or_insert_default();
-            copy.permits.push(permit);
-            while length > 0 {
-                let socket = socket2::SockRef::from(&self.stream);
-                let chunk = &mut buffer[..length.min(CHUNK_LENGTH)];
-                let read_length = std::io::Read::read(&mut &*socket, chunk)?;
-                copy.bytes.extend_from_slice(&chunk[..read_length]);
-                each.read_length += read_length as u64;
-                length = if read_length == 0 {
-                    0
-                } else {
-                    length - read_length
-                };
-            }
-            Ok(())
-        })
     }
 
     /// Drops the copy once `send` shows that a service is reading it.
     pub(super) fn limit_input_copy(&self, send: &impl ByteSender) {
         if self.inspect(|each| each.input_copy.is_some()) {
             let (now, length) = (Instant::now(), send.count_unacknowledged_bytes());
-            self.update(|each| (each.input_copy).take_if(|copy| !copy.handle_backlog(now, length)));
+            self.update(|each| {
+                let is_open = each.client_state == ClientState::Open;
+                (each.input_copy).take_if(|copy| !copy.handle_backlog(now, length, is_open))
+            });
         }
     }
 
@@ -255,7 +236,7 @@ mod tests {
                     })),
                 }
                 let (was_whole, acknowledged) = (copy.is_whole, stream.len().saturating_sub(5000));
-                if !copy.handle_backlog(now, (stream.len() - acknowledged) as u64) {
+                if !copy.handle_backlog(now, (stream.len() - acknowledged) as u64, true) {
                     copy = InputCopy::default();
                 }
                 let is_needed = was_whole && acknowledged as u64 <= MIN_COPY_LENGTH;

@@ -15,12 +15,12 @@ use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tracing::warn;
 use trenza::StreamSink;
 use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
 
 use trenza_linux::segment_filter::{block_retransmissions, block_segments, count_dropped_segments};
 
+use super::client_state::{ClientState, MIN_BACKLOG_LENGTH};
 use super::inbound::Inbound;
 use super::input_check::InputCheck;
 use super::input_copy::InputCopy;
@@ -28,7 +28,6 @@ use super::outbound::{Outbound, Reset, Role, SEGMENT_CHECK_INTERVAL, State};
 use super::syn_counter::{SegmentCounts, SynCounter};
 use super::transport::Transport;
 use crate::relay::TrafficCounters;
-use crate::relay::open_order::OpenPosition;
 
 /// The value of `tcpi_state` after a reset, and after both FINs.
 const TCP_CLOSE: u8 = 7;
@@ -64,6 +63,9 @@ pub(super) struct Directions {
     syn_counter: SynCounter,
     pub input_check: Option<Box<InputCheck>>,
     pub input_copy: Option<Box<InputCopy>>,
+    pub client_state: ClientState,
+    /// When the socket last had enough bytes to close its window.
+    pub backlog_time: Option<Instant>,
     waker: Option<Waker>,
 }
 
@@ -71,6 +73,9 @@ impl Directions {
     /// The relay has taken `bytes` from the socket.
     pub fn record_input(&mut self, bytes: &[u8]) {
         self.read_length += bytes.len() as u64;
+        if bytes.len() as u64 >= MIN_BACKLOG_LENGTH {
+            self.backlog_time = Some(Instant::now());
+        }
         (self.input_copy.iter_mut()).for_each(|copy| copy.record_bytes(bytes));
     }
 }
@@ -109,6 +114,8 @@ impl ProgramSocket {
                 syn_counter: SynCounter::default(),
                 input_check,
                 input_copy: None,
+                client_state: ClientState::Unknown,
+                backlog_time: None,
                 waker: None,
             }),
         })
@@ -125,6 +132,7 @@ impl ProgramSocket {
                 each.outbound.state(),
                 each.outbound.is_delivered(),
                 each.inbound,
+                each.client_state,
             )
         };
         let mut directions = self.directions.lock().unwrap();
@@ -164,17 +172,26 @@ impl ProgramSocket {
         }
     }
 
-    /// Waits for the turn of `position`, and fails if the program has aborted by then. The caller
-    /// opens its stream before it yields. A reset that is in doubt delays no other connection.
-    pub async fn wait_for_turn(&self, position: Option<OpenPosition>) -> anyhow::Result<()> {
-        if let Some(position) = position {
-            tokio::select! {
-                biased;
-                () = position.wait_for_turn() => {}
-                error = self.wait_for_abort() => return Err(error.into()),
-            }
-        }
-        Ok(self.check_for_abort().await?)
+    /// Whether the socket has a reset that is an abort, or may turn out to be one.
+    pub fn may_have_aborted(&self) -> bool {
+        self.check_for_reset();
+        self.inspect(|each| !each.outbound.may_forward())
+    }
+
+    /// Waits for the program's FIN or reset, even behind unread bytes.
+    pub async fn wait_for_end(&self) {
+        // The socket is not registered for urgent data, so this interest is ready only then.
+        let _ = self.stream.wait_for_readiness(Interest::PRIORITY).await;
+    }
+
+    /// Whether the stream's peer has confirmed all of the program's bytes and their end.
+    pub fn is_delivered(&self) -> bool {
+        self.inspect(|each| each.outbound.is_delivered())
+    }
+
+    /// Waits until [`is_delivered`](Self::is_delivered) returns `expected`.
+    pub async fn wait_for_delivery_state(&self, expected: bool) {
+        (self.wait_until(|each| each.outbound.is_delivered() == expected)).await;
     }
 
     /// Gives the outbound direction its FIN, reset and timeouts, until the program has aborted.
@@ -206,9 +223,7 @@ impl ProgramSocket {
 
     async fn wait_for_reset(&self) {
         if self.role == Role::Client {
-            // The socket is not registered for urgent data, so this interest is ready only at a FIN
-            // or a reset. Unlike a read, it sees the FIN behind bytes that the stream cannot take.
-            let _ = self.stream.wait_for_readiness(Interest::PRIORITY).await;
+            self.wait_for_end().await;
             // Boxed so that the task of an idle connection keeps no room for it.
             Box::pin(self.count_segments_after_fin()).await;
         }
@@ -390,26 +405,35 @@ impl ProgramSocket {
             || self.count_unacknowledged_bytes() > 0
     }
 
-    /// After a failure, counts and logs the bytes of a program that may not learn of their loss.
-    pub fn report_dropped_message(&self, service: &str, error: &anyhow::Error) {
-        let has_input = match (self.read_info(), self.stream.get_charged_bytes()) {
-            (Some(info), _) => info.tcpi_data_segs_out > 0,
-            (_, Some(charged_bytes)) => charged_bytes > 0,
-            _ => return,
+    /// After a failure, returns the length of what a program has sent, if it may not learn that some of it
+    /// was lost. For a client, [`probe_client`](Self::probe_client) must follow the failure.
+    pub fn measure_dropped_message(&self, error: &anyhow::Error) -> Option<u64> {
+        let has_input = match self.read_info() {
+            Some(info) => info.tcpi_data_segs_out > 0,
+            None => self.stream.get_charged_bytes()? > 0,
         };
-        let (is_reset, is_stream_empty) =
-            self.inspect(|each| (each.inbound.is_reset(), each.is_stream_empty));
-        let may_have_closed = self.has_fin()
-            || (is_reset && has_input)
-            || (!is_reset && self.role == Role::Client && self.may_hide_fin());
-        // The other relay acknowledges a request before it has a connection to the service.
-        let is_delivered = is_stream_empty
-            && self.count_unread_bytes() == 0
-            && (has_input || self.role == Role::Service || error.is::<io::Error>());
-        let length = self.count_received_bytes();
-        if may_have_closed && length > 0 && !is_delivered {
+        let (is_reset, is_stream_empty, client_state) = self.inspect(|each| {
+            let is_reset = each.inbound.is_reset();
+            (is_reset, each.is_stream_empty, each.client_state)
+        });
+        let is_client = self.role == Role::Client;
+        let may_have_fin = self.has_fin() || (is_client && client_state != ClientState::Open);
+        let has_left = match is_client && may_have_fin {
+            true => self.is_delivered(),
+            false => is_stream_empty && self.count_unread_bytes() == 0 && !self.has_pending_input(),
+        };
+        // A relay may confirm a request before it has a connection to the service.
+        let is_delivered = has_left && (has_input || !is_client || error.is::<io::Error>());
+        let may_have_closed = may_have_fin || (is_reset && has_input);
+        Some(self.count_received_bytes())
+            .filter(|length| *length > 0 && may_have_closed && !is_delivered)
+    }
+
+    /// After a failure, counts and logs the bytes of a service that may not learn of their loss.
+    pub fn report_dropped_message(&self, service: &str, error: &anyhow::Error) {
+        if let Some(length) = self.measure_dropped_message(error) {
             self.counters.record_dropped_message();
-            warn!(service, length, %error, "dropped a message whose sender had closed");
+            log_dropped_message(service, length, error);
         }
     }
 
@@ -482,17 +506,21 @@ impl ProgramSocket {
         })
     }
 
-    fn count_unread_bytes(&self) -> u64 {
+    pub fn count_unread_bytes(&self) -> u64 {
         count_unread_bytes(self.as_raw_fd()).unwrap_or(0)
     }
 
-    pub(crate) fn count_received_bytes(&self) -> u64 {
+    pub fn count_received_bytes(&self) -> u64 {
         self.inspect(|each| each.read_length) + self.count_unread_bytes()
     }
 
-    fn read_info(&self) -> Option<libc::tcp_info> {
+    pub(super) fn read_info(&self) -> Option<libc::tcp_info> {
         read_tcp_info(self.stream.as_tcp()?.as_raw_fd()).ok()
     }
+}
+
+pub fn log_dropped_message(service: &str, length: u64, error: &anyhow::Error) {
+    tracing::warn!(service, length, %error, "dropped a message whose sender had closed");
 }
 
 fn count_sent_acks(info: &libc::tcp_info) -> u32 {
@@ -525,6 +553,18 @@ impl ClientTable {
     /// The sockets that are still open, but only the latest with each pair of addresses.
     pub fn list_sockets(&self) -> impl Iterator<Item = Arc<ProgramSocket>> {
         self.0.values().filter_map(Weak::upgrade)
+    }
+
+    /// For a listener that does not accept, and so cannot see the connection that reuses a port. Each reset
+    /// that a SYN may have caused then counts as a close.
+    pub fn assume_port_reuse(&self) {
+        for socket in self.list_sockets() {
+            socket.update(|each| {
+                if each.outbound.state() != State::Open {
+                    each.outbound.handle_port_reuse();
+                }
+            });
+        }
     }
 
     /// Also tells an earlier socket with the same addresses that its client has reused the port.

@@ -76,7 +76,9 @@ impl<P> Stream<P> {
     /// Client: fails the stream with `error` because no relay reaches its peer. That may only be
     /// paused, and must then learn of the failure.
     pub fn fail_unreachable(&mut self, error: StreamError) {
-        if self.send.is_finished() {
+        // Only an application that decides knows whether the sender of a finished stream has left.
+        let defers_failure = (self.router.as_ref()).is_some_and(|router| router.defers_failure);
+        if self.send.is_finished() && !defers_failure {
             self.strand_message();
         }
         if self.is_stranded() {

@@ -1,0 +1,47 @@
+//! The one deadline of a connection, which counts from its oldest undelivered byte.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The promised 5 minutes, and the time to recover from an outage of that length.
+pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(315);
+
+pub struct Deadline {
+    /// The accept, or the arrival of the first byte if that was later.
+    input_time: Instant,
+    has_waited_for_input: bool,
+    /// When the present stream last showed that only its service delays the bytes.
+    progress_time: Option<Instant>,
+}
+
+impl Deadline {
+    pub fn new(accept_time: Instant) -> Self {
+        Self {
+            input_time: accept_time,
+            has_waited_for_input: false,
+            progress_time: None,
+        }
+    }
+
+    pub fn get_time(&self) -> Instant {
+        (self.progress_time.unwrap_or(self.input_time)).max(self.input_time) + MESSAGE_TIMEOUT
+    }
+
+    /// The client has sent `length` bytes so far.
+    pub fn handle_input(&mut self, now: Instant, length: u64) {
+        if std::mem::replace(&mut self.has_waited_for_input, length == 0) && length > 0 {
+            self.input_time = now;
+        }
+    }
+
+    /// The stream's node has answered, or its client was still open.
+    pub fn handle_progress(&mut self, now: Instant) {
+        self.progress_time = Some(now);
+    }
+
+    /// No service has got a byte of the stream, so the first byte is the oldest again.
+    pub fn handle_proof(&mut self) {
+        self.progress_time = None;
+    }
+}

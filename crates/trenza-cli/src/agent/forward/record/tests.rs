@@ -1,0 +1,235 @@
+//! Seeded histories of a forward's records, against a model of its link, its node and its service.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::Instant;
+use trenza_wire::protocol::OrderTicket;
+
+use super::deadline::{Deadline, MESSAGE_TIMEOUT};
+use super::sender::MAX_COPY_CHARGE;
+use crate::agent::forward::schedule::{STREAM_OVERHEAD, Schedule, WINDOW_LENGTH};
+
+const STEP: Duration = Duration::from_millis(50);
+/// The last arrival, and the end of the last fault.
+const ARRIVAL_DURATION: Duration = Duration::from_secs(60);
+const FAULT_DURATION: Duration = Duration::from_secs(400);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Condition {
+    Working,
+    Outage,
+    Refusing,
+    /// The node takes streams, and crashes without a record.
+    Crashing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    Waiting,
+    /// The node answers at this time.
+    Sent(Instant, Condition),
+    InDoubt,
+}
+
+#[derive(Debug, PartialEq)]
+enum Outcome {
+    Delivered,
+    Reset,
+    Dropped,
+}
+
+struct Connection {
+    accept_time: Instant,
+    length: u64,
+    is_open: bool,
+    deadline: Deadline,
+    phase: Phase,
+}
+
+struct Model {
+    seed: u64,
+    schedule: Schedule<()>,
+    connections: BTreeMap<u64, Connection>,
+    outcomes: BTreeMap<u64, Outcome>,
+    seen: HashSet<u64>,
+    /// The latest ticket, and the index of its connection.
+    ticket: Option<(OrderTicket, u64)>,
+}
+
+impl Model {
+    fn end_connection(&mut self, index: u64, outcome: Outcome) {
+        self.connections.remove(&index);
+        self.schedule.remove_connection(index);
+        assert_eq!(self.outcomes.insert(index, outcome), None);
+    }
+
+    fn handle_events(&mut self, now: Instant, index: u64) {
+        let connection = self.connections.get_mut(&index).unwrap();
+        let accept_time = connection.accept_time;
+        if now == accept_time + STEP {
+            self.schedule.set_open(index, connection.is_open);
+        }
+        match connection.phase {
+            Phase::Sent(time, _) if now < time => {}
+            Phase::Sent(_, Condition::Working) => {
+                self.schedule.handle_delivery(index);
+                self.end_connection(index, Outcome::Delivered);
+            }
+            Phase::Sent(..) if connection.is_open => self.end_connection(index, Outcome::Reset),
+            Phase::Sent(_, Condition::Refusing) => {
+                // An answer to a ping must not extend the life of bytes that turn out to be unseen.
+                connection.deadline.handle_progress(now);
+                connection.deadline.handle_proof();
+                connection.phase = Phase::Waiting;
+                self.schedule.handle_refusal(now, index, accept_time, ());
+            }
+            Phase::Sent(..) => {
+                connection.phase = Phase::InDoubt;
+                self.schedule.remove_connection(index);
+            }
+            _ if now >= connection.deadline.get_time() => {
+                assert_eq!(now, accept_time + MESSAGE_TIMEOUT, "seed {}", self.seed);
+                self.end_connection(index, Outcome::Dropped);
+            }
+            _ => {}
+        }
+    }
+
+    fn open_stream(&mut self, now: Instant, index: u64, condition: Condition, rtt: Duration) {
+        let (seed, connection) = (self.seed, &self.connections[&index]);
+        let is_known_open = connection.is_open && now > connection.accept_time;
+        let length = connection.length.min(MAX_COPY_CHARGE);
+        let Some(turn) = self.schedule.take_turn(now, index, 0, length) else {
+            assert!(!is_known_open, "seed {seed}: an open client waits");
+            return;
+        };
+        let is_passed = |(other, each): (&u64, &Connection)| {
+            *other < index && each.phase == Phase::Waiting && !each.is_open
+        };
+        assert!(
+            is_known_open || !self.connections.iter().any(is_passed),
+            "seed {seed}"
+        );
+        if let Some(ticket) = turn.ticket {
+            assert!(!is_known_open, "seed {seed}");
+            match self.ticket.replace((ticket, index)) {
+                Some((previous, other)) if previous.chain == ticket.chain => {
+                    assert!(
+                        ticket.index == previous.index + 1 && other < index,
+                        "seed {seed}"
+                    );
+                }
+                _ => assert_eq!(ticket.index, 0, "seed {seed}"),
+            }
+        }
+        if condition != Condition::Refusing {
+            assert!(self.seen.insert(index), "seed {seed}: repeated bytes");
+        }
+        self.connections.get_mut(&index).unwrap().phase = Phase::Sent(now + rtt, condition);
+    }
+
+    fn measure_window(&self) -> u64 {
+        let is_charged =
+            |each: &&Connection| matches!(each.phase, Phase::Sent(..)) && !each.is_open;
+        (self.connections.values().filter(is_charged))
+            .map(|each| STREAM_OVERHEAD + each.length.min(MAX_COPY_CHARGE))
+            .sum()
+    }
+}
+
+/// Returns how many connections have had each outcome.
+fn run_history(seed: u64) -> [usize; 3] {
+    let mut random = StdRng::seed_from_u64(seed);
+    let (start, rtt) = (Instant::now(), STEP * random.random_range(2..14));
+    let mut model = Model {
+        seed,
+        schedule: Schedule::default(),
+        connections: BTreeMap::new(),
+        outcomes: BTreeMap::new(),
+        seen: HashSet::new(),
+        ticket: None,
+    };
+    let (mut now, mut condition, mut change_time) = (start, Condition::Working, start);
+    let (mut connection_count, mut working_time) = (0, start);
+    while now < start + ARRIVAL_DURATION || !model.connections.is_empty() {
+        now += STEP;
+        if now >= change_time {
+            use Condition::{Crashing, Outage, Refusing, Working};
+            let (faults, is_over) = (
+                [Working, Outage, Refusing, Crashing],
+                now > start + FAULT_DURATION,
+            );
+            condition = faults[random.random_range(0..4) * usize::from(!is_over)];
+            change_time = now + STEP * (1 << random.random_range(0..14));
+        }
+        if now < start + ARRIVAL_DURATION && random.random_ratio(1, 10) {
+            let connection = Connection {
+                accept_time: now,
+                length: 100 * 10_u64.pow(random.random_range(0..6)),
+                is_open: random.random_ratio(1, 5),
+                deadline: Deadline::new(now),
+                phase: Phase::Waiting,
+            };
+            let index = model.schedule.add_connection(now, ());
+            model.connections.insert(index, connection);
+            connection_count += 1;
+        }
+        for index in Vec::from_iter(model.connections.keys().copied()) {
+            model.handle_events(now, index);
+        }
+        if condition != Condition::Working {
+            working_time = now;
+        }
+        let mut waiting = model
+            .connections
+            .iter()
+            .filter(|(_, each)| each.phase == Phase::Waiting);
+        let waiting = Vec::from_iter(
+            waiting
+                .by_ref()
+                .map(|(index, each)| (*index, each.accept_time)),
+        );
+        for (index, accept_time) in waiting
+            .into_iter()
+            .filter(|_| condition != Condition::Outage)
+        {
+            let wait = now - working_time.max(accept_time);
+            assert!(
+                wait < Duration::from_secs(15),
+                "seed {seed}: the queue has stalled"
+            );
+            model.open_stream(now, index, condition, rtt);
+        }
+        let max_length = WINDOW_LENGTH + STREAM_OVERHEAD + MAX_COPY_CHARGE;
+        assert!(model.measure_window() < max_length, "seed {seed}");
+    }
+    assert_eq!(model.outcomes.len(), connection_count, "seed {seed}");
+    assert!(!model.schedule.has_backlog(now), "seed {seed}");
+    [Outcome::Delivered, Outcome::Reset, Outcome::Dropped]
+        .map(|outcome| (model.outcomes.values().filter(|each| **each == outcome)).count())
+}
+
+#[test]
+fn each_record_ends_once_and_unseen_bytes_are_dropped_only_at_their_deadline() {
+    let counts = Vec::from_iter((0..100).map(run_history));
+    assert!((0..3).all(|index| counts.iter().any(|each| each[index] > 0)));
+}
+
+#[test]
+fn the_deadline_counts_from_the_oldest_undelivered_byte() {
+    let start = Instant::now();
+    let (mut deadline, [input_time, answer_time]) = (
+        Deadline::new(start),
+        [1, 2].map(|count| start + 100 * count * STEP),
+    );
+    for (time, length) in [(start, 0), (input_time, 10), (answer_time, 20)] {
+        deadline.handle_input(time, length);
+    }
+    deadline.handle_progress(answer_time);
+    assert_eq!(deadline.get_time(), answer_time + MESSAGE_TIMEOUT);
+    deadline.handle_proof();
+    assert_eq!(deadline.get_time(), input_time + MESSAGE_TIMEOUT);
+}

@@ -1,0 +1,253 @@
+//! Decides which waiting connection of a forward opens its stream next (journal/connection-record.md).
+//!
+//! Invariant: messages open in the order of their accepts, and only while those in transit fit into
+//! [`WINDOW_LENGTH`]. While the service refuses, only the oldest is sent. An open client waits for no
+//! message, only for earlier open clients.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trenza_wire::protocol::OrderTicket;
+
+/// The most that the messages in transit may be charged, unless there is only one.
+pub const WINDOW_LENGTH: u64 = 4 << 20;
+/// The charge for a message's stream, beside that for its bytes.
+pub const STREAM_OVERHEAD: u64 = 8 << 10;
+/// The delay between two attempts of the oldest message doubles within these limits.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A stream that has not been refused for this long has reached its service. It exceeds a satellite's RTT.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A message that has waited this long belongs to a backlog, whose order the node must restore.
+const BACKLOG_DELAY: Duration = Duration::from_millis(250);
+/// Behind a backlog, a new connection has this long to turn out to be an open client, which gets no ticket.
+const CLASSIFICATION_DELAY: Duration = Duration::from_millis(100);
+
+/// `W` wakes the task of a connection.
+pub struct Schedule<W> {
+    next_index: u64,
+    /// By index, which is the order of the accepts.
+    messages: BTreeMap<u64, Waiter<W>>,
+    open_clients: BTreeMap<u64, Waiter<W>>,
+    in_transit: BTreeMap<u64, Transit>,
+    charged_length: u64,
+    /// The members of `in_transit` that belong to a backlog.
+    backlog_count: usize,
+    /// Present while the service refuses.
+    retry: Option<Retry>,
+    /// The route of the latest ticket, and the ticket that follows it.
+    chain: Option<(u64, OrderTicket)>,
+}
+
+struct Waiter<W> {
+    waker: W,
+    accept_time: Instant,
+    was_refused: bool,
+}
+
+struct Transit {
+    length: u64,
+    is_backlog: bool,
+}
+
+struct Retry {
+    refusal_time: Instant,
+    delay: Duration,
+    /// Whether a connection has arrived since `refusal_time`. The delay would add to its age.
+    has_arrival: bool,
+    /// The index of the attempt that tests the service, and its start.
+    probe: Option<(u64, Instant)>,
+}
+
+impl Retry {
+    fn get_turn_time(&self) -> Instant {
+        match self.probe {
+            Some((_, start)) => start + REFUSAL_TIMEOUT,
+            None if self.has_arrival => self.refusal_time + MIN_RETRY_DELAY,
+            None => self.refusal_time + self.delay,
+        }
+    }
+}
+
+/// The right to open a stream.
+pub struct Turn {
+    pub ticket: Option<OrderTicket>,
+}
+
+impl<W> Default for Schedule<W> {
+    fn default() -> Self {
+        Self {
+            next_index: 0,
+            messages: BTreeMap::new(),
+            open_clients: BTreeMap::new(),
+            in_transit: BTreeMap::new(),
+            charged_length: 0,
+            backlog_count: 0,
+            retry: None,
+            chain: None,
+        }
+    }
+}
+
+impl<W> Schedule<W> {
+    /// Returns the index of a new connection, which waits as a message until it is known to be open.
+    pub fn add_connection(&mut self, now: Instant, waker: W) -> u64 {
+        self.next_index += 1;
+        (self.retry.iter_mut()).for_each(|retry| retry.has_arrival = true);
+        self.insert_waiter(self.next_index, now, waker);
+        self.next_index
+    }
+
+    /// Makes a connection that has [left](Self::remove_connection) wait at its position again.
+    pub fn insert_waiter(&mut self, index: u64, accept_time: Instant, waker: W) {
+        let waiter = Waiter {
+            waker,
+            accept_time,
+            was_refused: false,
+        };
+        self.messages.insert(index, waiter);
+    }
+
+    /// No service has got a byte of the message `index`, which waits at its position again.
+    pub fn handle_refusal(&mut self, now: Instant, index: u64, accept_time: Instant, waker: W) {
+        let waiter = Waiter {
+            waker,
+            accept_time,
+            was_refused: true,
+        };
+        self.messages.insert(index, waiter);
+        self.end_transit(index);
+        self.chain = None;
+        let delay = match &self.retry {
+            None => MIN_RETRY_DELAY,
+            Some(retry) if retry.probe.is_some_and(|(probe, _)| probe == index) => {
+                MAX_RETRY_DELAY.min(2 * retry.delay)
+            }
+            Some(_) => return,
+        };
+        self.retry = Some(Retry {
+            refusal_time: now,
+            delay,
+            has_arrival: false,
+            probe: None,
+        });
+    }
+
+    /// An open client in transit leaves the window, since it may send for any time.
+    pub fn set_open(&mut self, index: u64, is_open: bool) {
+        let (source, target) = match is_open {
+            true => (&mut self.messages, &mut self.open_clients),
+            false => (&mut self.open_clients, &mut self.messages),
+        };
+        target.extend(source.remove_entry(&index));
+        if is_open {
+            self.abandon_transit(index);
+        }
+    }
+
+    /// The service has the message `index`, or is reading it.
+    pub fn handle_delivery(&mut self, index: u64) {
+        self.retry
+            .take_if(|retry| retry.probe.is_some_and(|(probe, _)| probe == index));
+        self.end_transit(index);
+    }
+
+    /// The connection has ended, or waits for something that must delay no other.
+    pub fn remove_connection(&mut self, index: u64) {
+        self.messages.remove(&index);
+        self.open_clients.remove(&index);
+        self.abandon_transit(index);
+    }
+
+    /// Charges the connection `index` for `length` bytes in memory. Returns whether it is in the window.
+    pub fn set_length(&mut self, index: u64, length: u64) -> bool {
+        let Some(transit) = self.in_transit.get_mut(&index) else {
+            return false;
+        };
+        let previous = std::mem::replace(&mut transit.length, STREAM_OVERHEAD + length);
+        self.charged_length = self.charged_length - previous + transit.length;
+        true
+    }
+
+    /// Whether any message has waited, and has not been delivered yet.
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        self.backlog_count > 0
+            || (self.messages.values().next())
+                .is_some_and(|waiter| now >= waiter.accept_time + BACKLOG_DELAY)
+    }
+
+    /// The only connections whose [`get_turn_time`](Self::get_turn_time) can have a value.
+    pub fn list_first_wakers(&self) -> impl Iterator<Item = &W> {
+        let lists = [&self.messages, &self.open_clients].into_iter();
+        lists.filter_map(|list| Some(&list.values().next()?.waker))
+    }
+
+    /// From when the connection `index` may open its stream, unless the schedule changes.
+    pub fn get_turn_time(&self, index: u64) -> Option<Instant> {
+        if let Some((&first, waiter)) = self.open_clients.first_key_value()
+            && first == index
+        {
+            return Some(waiter.accept_time);
+        }
+        let (&first, waiter) = self.messages.first_key_value()?;
+        let delay = CLASSIFICATION_DELAY * u32::from(self.backlog_count > 0);
+        let retry_time = self.retry.as_ref().map(Retry::get_turn_time);
+        (first == index && self.charged_length < WINDOW_LENGTH)
+            .then(|| retry_time.max(Some(waiter.accept_time + delay)))?
+    }
+
+    /// Takes the turn of `index`, if that is due. Equal values of `route` lead to the same node, and
+    /// `length` is what the client has sent so far.
+    pub fn take_turn(&mut self, now: Instant, index: u64, route: u64, length: u64) -> Option<Turn> {
+        self.get_turn_time(index).filter(|time| *time <= now)?;
+        let Some(waiter) = self.messages.remove(&index) else {
+            self.open_clients.remove(&index);
+            return Some(Turn { ticket: None });
+        };
+        // The previous probe has had its time, so the service accepts.
+        self.retry.take_if(|retry| retry.probe.is_some());
+        (self.retry.iter_mut()).for_each(|retry| retry.probe = Some((index, now)));
+        let is_backlog = waiter.was_refused || now >= waiter.accept_time + BACKLOG_DELAY;
+        self.backlog_count += usize::from(is_backlog);
+        let transit = Transit {
+            length: 0,
+            is_backlog,
+        };
+        self.in_transit.insert(index, transit);
+        self.set_length(index, length);
+        let ticket = (self.backlog_count > 0).then(|| self.issue_ticket(route));
+        Some(Turn { ticket })
+    }
+
+    fn issue_ticket(&mut self, route: u64) -> OrderTicket {
+        self.chain.take_if(|(previous, _)| *previous != route);
+        let create_chain = || {
+            let (chain, index) = (rand::random(), 0);
+            (route, OrderTicket { chain, index })
+        };
+        let (_, next) = self.chain.get_or_insert_with(create_chain);
+        let ticket = *next;
+        next.index += 1;
+        ticket
+    }
+
+    /// Ends a transit that has shown nothing about the service.
+    fn abandon_transit(&mut self, index: u64) {
+        self.end_transit(index);
+        if let Some(retry) = &mut self.retry {
+            retry.probe.take_if(|(probe, _)| *probe == index);
+        }
+        (self.retry).take_if(|retry| retry.probe.is_none() && self.messages.is_empty());
+    }
+
+    fn end_transit(&mut self, index: u64) {
+        if let Some(transit) = self.in_transit.remove(&index) {
+            self.charged_length -= transit.length;
+            self.backlog_count -= usize::from(transit.is_backlog);
+        }
+        if self.in_transit.is_empty() && self.messages.is_empty() {
+            self.chain = None;
+        }
+    }
+}

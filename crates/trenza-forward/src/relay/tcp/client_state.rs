@@ -1,0 +1,249 @@
+//! Decides whether a client would see a reset (journal/connection-record.md).
+//!
+//! Invariant: a client is [`Open`](ClientState::Open) only if the kernel says so for one on this host, or if
+//! its socket has had an open window and no FIN for several round trips, and no data that a closed client's
+//! kernel would send. Flow control hides a FIN, so one look at a socket proves nothing.
+
+use std::time::{Duration, Instant};
+
+use trenza_linux::peer_socket::is_peer_open;
+
+use super::input_copy::CopyBudget;
+use super::socket::ProgramSocket;
+
+/// Beyond this length, a remote client's message is taken for an endless stream.
+pub const MAX_MESSAGE_LENGTH: u64 = 16 << 20;
+/// Fewer unread bytes than this cannot have closed the socket's receive window.
+pub(super) const MIN_BACKLOG_LENGTH: u64 = 15 << 10;
+/// A check covers this many of the client's round trips, within the limits below.
+const ROUND_TRIP_COUNT: u32 = 4;
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval of reads while the client fills its window.
+const READ_INTERVAL: Duration = Duration::from_millis(5);
+/// After bulk data, an idle time must exceed the 200 ms after which Linux repeats a lost segment.
+const RETRANSMISSION_DELAY: Duration = Duration::from_millis(300);
+/// A client that sends in bursts is open if it is idle for a third of this time, without a loss.
+const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ClientState {
+    /// It has not been probed yet, or flow control may hide its FIN.
+    Unknown,
+    /// It would see a reset, or has nothing to lose.
+    Open,
+    /// It has written and closed. On another host, a shutdown looks the same. This state is final.
+    Closed,
+    /// It is on another host, and has sent over [`MAX_MESSAGE_LENGTH`] bytes without a FIN.
+    Oversized,
+}
+
+impl ClientState {
+    /// Whether a failure may end the connection although no service has seen its bytes.
+    pub fn permits_reset(self) -> bool {
+        matches!(self, Self::Open | Self::Oversized)
+    }
+}
+
+/// What a socket has received so far.
+#[derive(Clone, Copy, Default)]
+struct Arrivals {
+    length: u64,
+    segment_count: u32,
+    out_of_order_count: u32,
+}
+
+/// Finds the periods in which a remote client's kernel has had nothing to send.
+struct IdleDetector {
+    previous: (Instant, Arrivals),
+    /// When the client last sent as fast as it could, or its window was closed.
+    busy_time: Option<Instant>,
+    /// Since when no segment was lost, and the idle part of that time.
+    observation: (Instant, Duration),
+}
+
+impl IdleDetector {
+    fn new(now: Instant, arrivals: Arrivals, busy_time: Option<Instant>) -> Self {
+        Self {
+            previous: (now, arrivals),
+            busy_time,
+            observation: (now, Duration::ZERO),
+        }
+    }
+
+    /// Returns whether the client is open. `was_window_open` applies to the time since the previous call.
+    fn handle_check(
+        &mut self,
+        now: Instant,
+        arrivals: Arrivals,
+        segment_length: u64,
+        was_window_open: bool,
+    ) -> bool {
+        let (previous_time, previous) = std::mem::replace(&mut self.previous, (now, arrivals));
+        let length = arrivals.length - previous.length;
+        let segment_count = arrivals.segment_count.wrapping_sub(previous.segment_count);
+        let has_loss = arrivals.out_of_order_count != previous.out_of_order_count;
+        // A kernel with a backlog fills every segment but the one with its FIN.
+        let has_short_segment = length < u64::from(segment_count) * segment_length;
+        let is_idle = was_window_open
+            && !has_loss
+            && (segment_count == 0 || (has_short_segment && length < MIN_BACKLOG_LENGTH));
+        if has_loss {
+            self.observation = (now, Duration::ZERO);
+        }
+        if !is_idle {
+            self.busy_time = Some(now);
+            return false;
+        }
+        self.observation.1 += now - previous_time;
+        let (start, idle_duration) = self.observation;
+        (self.busy_time).is_none_or(|time| now - time >= RETRANSMISSION_DELAY)
+            || (now - start >= OBSERVATION_DURATION && 3 * idle_duration >= now - start)
+    }
+}
+
+impl ProgramSocket {
+    /// The result of the latest [`probe_client`](Self::probe_client).
+    pub fn get_client_state(&self) -> ClientState {
+        self.inspect(|each| each.client_state)
+    }
+
+    pub async fn wait_for_client_state(&self, predicate: impl Fn(ClientState) -> bool) {
+        self.wait_until(|each| predicate(each.client_state)).await;
+    }
+
+    /// Finds the present state of the client. With a `budget`, it reads a remote client's backlog into
+    /// the input copy, so that a FIN can follow.
+    pub async fn probe_client(&self, budget: Option<&CopyBudget>) -> ClientState {
+        if self.get_client_state() == ClientState::Closed {
+            return ClientState::Closed;
+        }
+        let addresses = (self.stream.local_addr().ok()).zip(self.stream.peer_addr().ok());
+        let state = match addresses.and_then(|(local, peer)| is_peer_open(local, peer)) {
+            Some(true) => ClientState::Open,
+            Some(false) => self.classify_closed_client(),
+            None => self.observe_remote_client(budget).await,
+        };
+        self.update(|each| {
+            if each.client_state != ClientState::Closed {
+                each.client_state = state;
+            }
+            each.client_state
+        })
+    }
+
+    fn classify_closed_client(&self) -> ClientState {
+        match self.count_received_bytes() {
+            0 => ClientState::Open,
+            _ => ClientState::Closed,
+        }
+    }
+
+    async fn observe_remote_client(&self, budget: Option<&CopyBudget>) -> ClientState {
+        let (start, mut detector, mut reader) = (Instant::now(), None::<IdleDetector>, None);
+        let mut was_window_open = false;
+        loop {
+            if self.has_fin() {
+                return self.classify_closed_client();
+            }
+            let is_reset = self.inspect(|each| each.inbound.is_reset());
+            let Some(info) = self.read_info().filter(|_| !is_reset) else {
+                return ClientState::Open;
+            };
+            let arrivals = Arrivals {
+                length: info.tcpi_bytes_received,
+                segment_count: info.tcpi_data_segs_in,
+                out_of_order_count: info.tcpi_rcv_ooopack,
+            };
+            let (now, has_backlog) = (
+                Instant::now(),
+                self.count_unread_bytes() >= MIN_BACKLOG_LENGTH,
+            );
+            if let Some(detector) = &mut detector {
+                let segment_length = info.tcpi_snd_mss.into();
+                if detector.handle_check(now, arrivals, segment_length, was_window_open) {
+                    return ClientState::Open;
+                }
+            } else {
+                let backlog_time = self.inspect(|each| each.backlog_time);
+                let busy_time = has_backlog.then_some(now).or(backlog_time);
+                detector = Some(IdleDetector::new(now, arrivals, busy_time));
+            }
+            if self.count_copied_bytes() as u64 > MAX_MESSAGE_LENGTH {
+                return ClientState::Oversized;
+            }
+            let interval = ROUND_TRIP_COUNT * Duration::from_micros(info.tcpi_rtt.into());
+            let mut interval = interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
+            was_window_open = !has_backlog;
+            if has_backlog {
+                reader = reader.or_else(|| budget?.try_start_reading());
+                if !reader.as_ref().is_some_and(|each| self.read_ahead(each)) {
+                    return ClientState::Unknown;
+                }
+                interval = READ_INTERVAL;
+            } else if reader.is_none() && now - start > 2 * OBSERVATION_DURATION {
+                return ClientState::Unknown;
+            }
+            tokio::time::sleep(interval).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    const SEGMENT_LENGTH: u64 = 1448;
+
+    /// Returns the number of checks until the client counts as open. `send` gets the index of each check.
+    fn count_checks(mut send: impl FnMut(u32, &mut Arrivals)) -> Option<u32> {
+        let (start, mut arrivals) = (Instant::now(), Arrivals::default());
+        let mut detector = IdleDetector::new(start, arrivals, Some(start));
+        (1..1000).find(|index| {
+            send(*index, &mut arrivals);
+            let now = start + *index * MIN_CHECK_INTERVAL;
+            detector.handle_check(now, arrivals, SEGMENT_LENGTH, true)
+        })
+    }
+
+    fn add_bytes(arrivals: &mut Arrivals, length: u64) {
+        arrivals.length += length;
+        arrivals.segment_count += length.div_ceil(SEGMENT_LENGTH) as u32;
+    }
+
+    /// Its kernel sends full segments at any rate, and pauses for a retransmission timeout after a loss.
+    #[test]
+    fn a_closed_client_never_counts_as_open() {
+        for seed in 0..500 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (max_count, mut pause_end) = (random.random_range(1..200), 0);
+            let check_count = count_checks(|index, arrivals| {
+                if index < pause_end {
+                    return;
+                }
+                add_bytes(
+                    arrivals,
+                    random.random_range(1..=max_count) * SEGMENT_LENGTH,
+                );
+                if random.random_ratio(1, 20) {
+                    arrivals.out_of_order_count += 1;
+                    pause_end = index + random.random_range(0..13);
+                }
+            });
+            assert_eq!(check_count, None, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_client_that_writes_periodically_counts_as_open() {
+        for (length, period, max_check_count) in [(200, 1, 15), (5264, 1, 15), (65_536, 6, 102)] {
+            let check_count = count_checks(|index, arrivals| {
+                add_bytes(arrivals, length * u64::from(index % period == 0));
+            });
+            assert!(check_count.unwrap() <= max_check_count, "length {length}");
+        }
+    }
+}
