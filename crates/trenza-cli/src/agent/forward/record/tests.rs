@@ -13,6 +13,7 @@ use super::sender::MAX_COPY_CHARGE;
 use crate::agent::forward::schedule::{STREAM_OVERHEAD, Schedule, WINDOW_LENGTH};
 
 const STEP: Duration = Duration::from_millis(50);
+const MAX_RTT_STEP_COUNT: u32 = 14;
 /// The last arrival, and the end of the last fault.
 const ARRIVAL_DURATION: Duration = Duration::from_secs(60);
 const FAULT_DURATION: Duration = Duration::from_secs(400);
@@ -91,7 +92,9 @@ impl Model {
                 self.schedule.remove_connection(index);
             }
             _ if now >= connection.deadline.get_time() => {
-                assert_eq!(now, accept_time + MESSAGE_TIMEOUT, "seed {}", self.seed);
+                // A stream that is in transit at the deadline gets its answer first.
+                let ages = MESSAGE_TIMEOUT..=MESSAGE_TIMEOUT + MAX_RTT_STEP_COUNT * STEP;
+                assert!(ages.contains(&(now - accept_time)), "seed {}", self.seed);
                 self.end_connection(index, Outcome::Dropped);
             }
             _ => {}
@@ -143,7 +146,10 @@ impl Model {
 /// Returns how many connections have had each outcome.
 fn run_history(seed: u64) -> [usize; 3] {
     let mut random = StdRng::seed_from_u64(seed);
-    let (start, rtt) = (Instant::now(), STEP * random.random_range(2..14));
+    let (start, rtt) = (
+        Instant::now(),
+        STEP * random.random_range(2..MAX_RTT_STEP_COUNT),
+    );
     let mut model = Model {
         seed,
         schedule: Schedule::default(),
