@@ -149,6 +149,10 @@ impl Connection {
                 if self.ids.raise_peer_max(limit)? {
                     self.paths.request_update();
                     if self.is_established() {
+                        // Another implementation's maximum says nothing about its links.
+                        if context.side == Side::Server && self.peer.fleet_extension {
+                            self.ids.follow_peer_max(&mut self.control);
+                        }
                         self.ids.issue_ids(&mut self.control);
                     }
                 }

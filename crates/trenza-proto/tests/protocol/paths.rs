@@ -9,7 +9,7 @@ use trenza_emulator::{Direction, RebindMode};
 use trenza_proto::{Class, ClassSet, InterfaceConfig, TransportConfig};
 
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
-use crate::network::{Network, Setup, build_link, milliseconds};
+use crate::network::{Network, Setup, build_link, count_validated_paths, milliseconds};
 
 fn start_two_way_feed(network: &mut Network, class: Class) -> [Feed; 2] {
     let pair = network.connect(class);
@@ -309,5 +309,24 @@ fn any_one_link_resumes_delivery_after_random_faults() {
             network.borrow_server(pair.server).acknowledged_offset(id) == Some(4)
         });
         assert!(is_delivered, "seed {seed}");
+    }
+}
+
+#[test]
+fn each_of_sixteen_links_gets_a_path_although_the_first_are_dead_or_the_last_is_late() {
+    for (dead_count, late_count) in [(0, 0), (8, 0), (0, 8), (7, 1)] {
+        let links = (0..16).map(|index| build_link(10_000, 30 + index, 0.0));
+        let (mut network, late_links) = (Setup::new(links, 1, 1).start(), 16 - late_count..16);
+        (0..dead_count).for_each(|link| network.set_black_hole(link, true));
+        (late_links.clone()).for_each(|link| network.set_link_up(link, false));
+        let pair = network.connect(Class::Realtime);
+        network.run_for(Duration::from_secs(2));
+        late_links.for_each(|link| network.set_link_up(link, true));
+        network.run_for(Duration::from_secs(2));
+        let counts = [
+            count_validated_paths(network.borrow_client(pair.client)),
+            count_validated_paths(network.borrow_server(pair.server)),
+        ];
+        assert_eq!(counts, [16 - dead_count; 2], "{dead_count}, {late_count}");
     }
 }

@@ -17,6 +17,10 @@ use crate::{ClassSet, ErrorCode, Instant, PathId, Side, TransportError};
 
 /// Path IDs that exist at once: four links, and a spare for each.
 pub(crate) const PATH_ID_COUNT: u32 = 8;
+/// A client with at least `PATH_ID_COUNT` links has this many more path IDs than links.
+const SPARE_PATH_ID_COUNT: usize = 4;
+/// That covers 16 links.
+const MAX_PATH_ID_COUNT: usize = 20;
 /// Our `active_connection_id_limit`.
 pub(crate) const REMOTE_ID_LIMIT: u64 = 16;
 
@@ -219,13 +223,43 @@ impl IdTable {
             .position(|slot| get_release_time(slot) <= now)?;
         let path = self.slots.remove(index).path;
         self.refresh_release_time();
-        if self.local_max < MAX_LOCAL_PATH_ID {
+        self.extend_slots(self.slots.len() + 1, control);
+        Some(path)
+    }
+
+    /// Client: makes room for a path on each of `link_count` links.
+    pub(super) fn reserve_for_links(&mut self, link_count: usize, control: &mut ControlQueue) {
+        if self.is_multipath() && link_count >= PATH_ID_COUNT as usize {
+            self.extend_slots(link_count + SPARE_PATH_ID_COUNT, control);
+        }
+    }
+
+    /// Server: offers as many path IDs as a client that has [reserved](Self::reserve_for_links) more. Its
+    /// maximum also leads ours by each abandoned ID that it has released first.
+    pub(crate) fn follow_peer_max(&mut self, control: &mut ControlQueue) {
+        if self.is_multipath() {
+            let lead = self.peer_max.saturating_sub(self.local_max) as usize;
+            let live_count = self
+                .slots
+                .iter()
+                .filter(|slot| !slot.is_abandoned())
+                .count();
+            self.extend_slots(live_count + lead, control);
+        }
+    }
+
+    /// Offers the peer new path IDs until `count` exist.
+    fn extend_slots(&mut self, count: usize, control: &mut ControlQueue) {
+        let previous_max = self.local_max;
+        while self.slots.len() < count.min(MAX_PATH_ID_COUNT) && self.local_max < MAX_LOCAL_PATH_ID
+        {
             self.local_max += 1;
             self.slots.push(IdSlot::new(PathId(self.local_max)));
+        }
+        if self.local_max > previous_max {
             control.push(Control::MaxPathId);
             self.issue_ids(control);
         }
-        Some(path)
     }
 }
 

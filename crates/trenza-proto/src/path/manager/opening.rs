@@ -46,7 +46,9 @@ impl PathManager<'_> {
         let is_delayed = has_working_path && reopen_time != Instant::NEVER && now < reopen_time;
         let has_healthy_path = self.paths.iter().any(|path| is_healthy(context, path));
         let mut migration_targets = SmallVec::<[LinkId; 4]>::new();
-        for link_id in context.links.list_peer_link_ids(peer) {
+        let link_ids = context.links.list_peer_link_ids(peer);
+        (self.ids).reserve_for_links(link_ids.len(), self.queues.control);
+        for link_id in link_ids {
             let Some(link) = context.links.get(link_id) else {
                 continue;
             };
