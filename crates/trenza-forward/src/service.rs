@@ -1,5 +1,6 @@
 //! The end of the tunnel that holds the sockets to services: a gateway, or a connector.
 
+mod alternatives;
 mod availability;
 mod capacity;
 mod config;
@@ -12,6 +13,7 @@ mod proxy_header;
 mod queue_delay;
 mod reachability;
 mod read_delay;
+mod silent_host;
 mod snapshot;
 mod socket_limit;
 mod state_exchange;
@@ -45,6 +47,7 @@ use self::monitor::ServiceMonitor;
 pub use self::plain::PlainStreams;
 use self::proxy_header::encode_proxy_header;
 use self::reachability::wait_until_unreachable;
+use self::silent_host::HostProbers;
 pub use self::snapshot::{RelaySocket, SocketSnapshot};
 use self::socket_limit::{SocketLimit, SocketPermit};
 pub use self::state_exchange::{export_states, import_states};
@@ -106,6 +109,7 @@ pub struct Service {
     pub counters: Arc<TrafficCounters>,
     monitor: Arc<ServiceMonitor>,
     failure: Mutex<Option<Failure>>,
+    host_probers: HostProbers,
     capacity: Arc<CapacityMonitor>,
 }
 
@@ -165,7 +169,7 @@ impl Service {
         let result = tokio::select! {
             biased;
             result = tcp::relay(socket, send, receive) => result,
-            error = wait_until_unreachable(socket, slot, origin.class, has_message) => {
+            error = wait_until_unreachable(self, origin, socket, slot, has_message) => {
                 self.record_attempt(Err(error), origin.class)
             }
             Some(never) = OptionFuture::from(monitor) => match never {},
@@ -343,6 +347,7 @@ impl Services {
             .with_reply_timeout(config.reply_timeout),
             counters: previous.map_or_else(Arc::default, |each| Arc::clone(&each.counters)),
             failure: Mutex::default(),
+            host_probers: HostProbers::default(),
             capacity: Arc::clone(&self.capacity),
         })
     }

@@ -26,6 +26,8 @@ pub enum Capability {
     ConnectorReports,
     /// [`Message::QueryEvents`], [`Message::Events`] and their answer.
     Events,
+    /// It sends [`Message::Alternative`].
+    Alternatives,
     /// A capability of a later release.
     #[serde(other)]
     Unknown,
@@ -74,6 +76,13 @@ pub enum Message {
         service: String,
         /// `None` if that is unknown.
         is_accepting: Option<bool>,
+    },
+    /// Tells a process whose service diverts connections whether another instance has accepted a probe.
+    /// Until then, a connection to a silent host waits.
+    Alternative {
+        /// The service's name.
+        service: String,
+        exists: bool,
     },
     /// An agent asks a gateway for a [`Message::Connector`], and for another at each change. A stream
     /// follows only the instance of its latest query.

@@ -166,7 +166,7 @@ impl From<ClassName> for Priority {
 #[serde(from = "String", rename_all = "lowercase")]
 #[strum(serialize_all = "lowercase")]
 pub enum ServiceState {
-    /// Its `health_check` fails.
+    /// Its `health_check` fails, or its host is silent.
     Unhealthy,
     /// It has left the feed's bytes unread.
     Blocked,

@@ -6,6 +6,7 @@ mod local_services;
 mod port_reuse;
 mod rejected_connector;
 mod silent_connector;
+mod silent_services;
 
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::MetadataExt;

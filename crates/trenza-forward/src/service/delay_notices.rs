@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 use trenza::{Class, Connection};
 
+use super::alternatives::Alternatives;
 use super::state_table::StateTable;
 
 /// A notice is repeated this often while the delay lasts.
@@ -44,6 +45,7 @@ pub struct DelayNotices {
     vehicle_changes: watch::Sender<()>,
     /// What changes rarely, and goes on control streams.
     pub states: Arc<StateTable>,
+    pub alternatives: Arc<Alternatives>,
 }
 
 /// Dropping it ends the notices on its connection.

@@ -15,7 +15,7 @@ use trenza_wire::values::{Name, Protocol};
 use super::{Service, Services};
 use crate::service::{ServiceAddress, ServiceConfig, probe_unix_socket};
 
-const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl Services {
     /// Whether the service `name` accepts connections, or `None` without an answer. A UDP service
@@ -32,16 +32,21 @@ impl Services {
 
 impl Service {
     pub(super) async fn probe_tcp(&self) -> Option<bool> {
-        let result = tokio::time::timeout(PROBE_TIMEOUT, probe_addresses(&self.config)).await;
+        let result = tokio::time::timeout(PROBE_TIMEOUT, probe_addresses(&self.config, None)).await;
         Some(result.ok()?.is_ok())
     }
 }
 
-async fn probe_addresses(config: &ServiceConfig) -> io::Result<()> {
+/// Succeeds if any address but `excluded` accepts.
+pub(super) async fn probe_addresses(
+    config: &ServiceConfig,
+    excluded: Option<SocketAddr>,
+) -> io::Result<()> {
     if let ServiceAddress::Unix(path) = config.address.clone() {
         return tokio::task::spawn_blocking(move || probe_unix_socket(&path)).await?;
     }
     let addresses = lookup_host(config.address.to_string()).await?;
+    let addresses = addresses.filter(|address| Some(*address) != excluded);
     let probes = Vec::from_iter(addresses.map(|address| Box::pin(probe_port(config, address))));
     if probes.is_empty() {
         return Err(io::ErrorKind::NotFound.into());
@@ -49,7 +54,7 @@ async fn probe_addresses(config: &ServiceConfig) -> io::Result<()> {
     select_ok(probes).await.map(drop)
 }
 
-async fn probe_port(config: &ServiceConfig, address: SocketAddr) -> io::Result<()> {
+pub(super) async fn probe_port(config: &ServiceConfig, address: SocketAddr) -> io::Result<()> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,

@@ -50,12 +50,22 @@ pub struct ServiceMonitor {
     conditions: Mutex<Conditions>,
 }
 
+pub struct SilenceReport(Arc<ServiceMonitor>);
+
+impl Drop for SilenceReport {
+    fn drop(&mut self) {
+        (self.0).update_conditions(|conditions| conditions.silent_host_count -= 1);
+    }
+}
+
 struct Conditions {
     /// The `health_check`, and its task.
     check: Option<(Url, AbortOnDropHandle<()>)>,
     /// The latest verdict of `check`.
     health: Option<Result<(), String>>,
     is_overloaded: bool,
+    /// The addresses whose hosts do not answer, while no other address does.
+    silent_host_count: usize,
     publisher: Publisher,
 }
 
@@ -67,6 +77,7 @@ impl Conditions {
     fn get_state(&self) -> ServiceState {
         match self.health {
             Some(Err(_)) => ServiceState::Unhealthy,
+            _ if self.silent_host_count > 0 => ServiceState::Unhealthy,
             _ if self.is_overloaded => ServiceState::Overloaded,
             Some(Ok(())) => ServiceState::Healthy,
             None => ServiceState::Unverified,
@@ -93,6 +104,7 @@ impl ServiceMonitor {
                     check: None,
                     health: None,
                     is_overloaded: false,
+                    silent_host_count: 0,
                     publisher: notices.states.create_publisher(StateSource::Local),
                 }),
             }),
@@ -110,6 +122,17 @@ impl ServiceMonitor {
     /// While `is_overloaded` holds, new connections go to another instance of the service.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.update_conditions(|conditions| conditions.is_overloaded = is_overloaded);
+    }
+
+    /// Whether another instance of the service would accept a new connection of `vehicle`.
+    pub fn has_alternative(&self, vehicle: &Vehicle) -> bool {
+        (self.notices.alternatives).has_alternative(self.name.as_str(), Some(&vehicle.name))
+    }
+
+    /// The service is unhealthy until the result is dropped.
+    pub fn report_silent_host(self: &Arc<Self>) -> SilenceReport {
+        self.update_conditions(|conditions| conditions.silent_host_count += 1);
+        SilenceReport(Arc::clone(self))
     }
 
     pub fn get_state(&self) -> ServiceState {

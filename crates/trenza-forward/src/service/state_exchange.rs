@@ -11,7 +11,7 @@ use anyhow::Result;
 use tokio::time::{Instant, interval, sleep_until};
 use trenza::Connection;
 use trenza_wire::connector::GatewayRequest;
-use trenza_wire::control::{Message, Subject};
+use trenza_wire::control::{Capability, Message, Subject};
 use trenza_wire::protocol::{ControlStream, Stream};
 
 use super::{DelayNotices, Services, StateSource, Topic};
@@ -36,8 +36,14 @@ pub async fn export_states(services: &Services, stream: Stream) -> Result<Infall
     // A service that a reload has removed stays here, since it may still have flows.
     let mut service_names = HashSet::new();
     let (mut vehicles, mut sent_subjects) = (HashMap::new(), HashSet::new());
+    let mut alternatives = services.notices.alternatives.create_reports();
+    // A gateway of release 0.5 does not say whether it has another connector, so it is presumed to.
+    let mut presumes_alternatives = false;
     loop {
         for subject in std::mem::take(&mut subjects) {
+            if presumes_alternatives && subject.vehicle.is_none() {
+                alternatives.set_report(subject.clone(), true);
+            }
             let is_followed =
                 (subject.vehicle.as_ref()).is_none_or(|name| vehicles.contains_key(name));
             let state =
@@ -58,6 +64,15 @@ pub async fn export_states(services: &Services, stream: Stream) -> Result<Infall
             result = control.receive_message() => result?,
         };
         match message {
+            Message::Hello { capabilities } => {
+                presumes_alternatives = !capabilities.contains(&Capability::Alternatives);
+                for service in service_names.iter().filter(|_| presumes_alternatives) {
+                    alternatives.set_report(Subject::new(service, None), true);
+                }
+            }
+            Message::Alternative { service, exists } if service_names.contains(&service) => {
+                alternatives.set_report(Subject::new(&service, None), exists);
+            }
             Message::Probe { service } => {
                 let is_accepting = services.probe_service(&service).await;
                 (control.send_message(&Message::ProbeResult {
@@ -103,6 +118,9 @@ pub async fn import_states(
     let mut publisher = notices.states.create_publisher(source);
     // For each of the connector's services, whether a probe awaits its result.
     let mut pending_probes = HashMap::<String, bool>::new();
+    // The services for which this connector is an alternative, and those for which it knows of one.
+    let (mut alternatives, mut replaceable) =
+        (notices.alternatives.create_reports(), HashSet::new());
     let mut timer = interval(PROBE_INTERVAL);
     let (mut vehicles, mut follow_time) = (HashSet::new(), Instant::now());
     let mut vehicle_changes = notices.watch_vehicles();
@@ -120,6 +138,9 @@ pub async fn import_states(
                 }
                 Message::ProbeResult { service, is_accepting } => {
                     record_probe(&service, is_accepting);
+                    let sources = notices.states.list_diverting_sources(&service);
+                    let exists = is_accepting == Some(true) && !sources.contains(&source);
+                    alternatives.set_report(Subject::new(&service, None), exists);
                     pending_probes.insert(service, false);
                 }
                 _ => {}
@@ -136,7 +157,19 @@ pub async fn import_states(
                 control.send_message(&Message::FollowVehicles { added, removed }).await?;
             }
             _ = timer.tick() => for (service, is_pending) in &mut pending_probes {
-                if notices.states.list_diverting_sources(service).is_empty() {
+                let sources = notices.states.list_diverting_sources(service);
+                if sources.is_empty() || sources.contains(&source) {
+                    alternatives.set_report(Subject::new(service, None), false);
+                }
+                let exists = sources.contains(&source) && notices.alternatives.has_alternative(service, None);
+                let has_changed = match exists {
+                    true => replaceable.insert(service.clone()),
+                    false => replaceable.remove(service),
+                };
+                if has_changed {
+                    control.send_message(&Message::Alternative { service: service.clone(), exists }).await?;
+                }
+                if sources.is_empty() {
                     record_probe(service, None);
                 } else if !std::mem::replace(is_pending, true) {
                     control.send_message(&Message::Probe { service: service.clone() }).await?;

@@ -21,6 +21,7 @@ impl ControlStream {
             Capability::ServiceStates,
             Capability::ConnectorReports,
             Capability::Events,
+            Capability::Alternatives,
         ]
         .into();
         (control.send_message(&Message::Hello { capabilities })).await?;

@@ -289,7 +289,8 @@ impl Forward {
             };
             let service_state = self.get_service_state();
             let is_unhealthy = service_state == ServiceState::Unhealthy;
-            let error = error.or(is_unhealthy.then(|| "the service's health_check fails".into()));
+            let error = error.or(is_unhealthy
+                .then(|| "the service's health_check fails, or its host is silent".into()));
             FeedSample {
                 age,
                 sent_bytes,

@@ -86,6 +86,9 @@ impl Forward {
             if states.diverts_connections() && (has_traffic || has_failed) {
                 self.dialer.report_diversion(connection.id());
             }
+            let other = (self.dialer.watch_connection().borrow().clone())
+                .filter(|other| other.id() != connection.id() && traffic.active_count > 0);
+            subscription.report_alternative(other.as_ref()).await?;
         }
     }
 }

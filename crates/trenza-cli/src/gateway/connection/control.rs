@@ -5,7 +5,7 @@ use std::convert::Infallible;
 
 use anyhow::{Result, ensure};
 use trenza_forward::service::{StateSource, Topic, Vehicle};
-use trenza_wire::control::{Message, Subject};
+use trenza_wire::control::{Capability, Message, Subject};
 use trenza_wire::protocol::{ControlStream, Stream};
 
 use crate::config::{ClassName, Name};
@@ -33,6 +33,9 @@ pub async fn serve_stream(
     };
     let (mut services, mut sent_states) = (Vec::new(), HashMap::new());
     let mut reporter = ConnectorReporter::new(connectors);
+    let mut alternatives = node.services.notices.alternatives.create_reports();
+    // An agent of release 0.5 does not say whether it has another gateway, so it is presumed to.
+    let mut presumes_alternatives = false;
     let mut refusals = vehicle.connector_refusals.subscribe();
     let mut is_stopping = node.is_stopping.subscribe();
     is_stopping.mark_changed();
@@ -41,7 +44,16 @@ pub async fn serve_stream(
         tokio::select! {
             result = control.receive_message() => {
                 let service = match result? {
+                    Message::Hello { capabilities } => {
+                        presumes_alternatives = !capabilities.contains(&Capability::Alternatives);
+                        continue;
+                    }
                     Message::Subscribe { service } => service,
+                    Message::Alternative { service, exists } => {
+                        let is_subscribed = services.iter().any(|each: &Name| each.as_str() == service);
+                        alternatives.set_report(Subject::new(&service, Some(&vehicle.name)), exists && is_subscribed);
+                        continue;
+                    }
                     Message::Probe { service } => {
                         let is_accepting = Some(Box::pin(probe_service(node, vehicle, class, &service)).await?);
                         control.send_message(&Message::ProbeResult { service, is_accepting }).await?;
@@ -65,6 +77,8 @@ pub async fn serve_stream(
                 for subject in list_subjects(&service) {
                     subscriber.add_topic(Topic::Subject(subject));
                 }
+                let subject = Subject::new(service.as_str(), Some(&vehicle.name));
+                alternatives.set_report(subject, presumes_alternatives);
                 services.push(service);
             }
             report = reporter.wait_for_change() => {
