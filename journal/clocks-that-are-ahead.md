@@ -32,3 +32,14 @@ A second independent check, by a model, looked for a fix of `expired_gateway_wit
 Only a further trusted party with a fresh signature could tell the two apart, and the authority's key is offline. A revocation does work.
 
 A monotonic clock does not help either: it does not run while the vehicle is off, so 290 days and one second of that leave the same files.
+
+## Lockouts that look like an expiry
+
+An independent check, by a model, reproduced both remaining lockouts with a gateway certificate of 90 days: a vehicle's clock that is 120 days ahead, and an unset clock with a list that a clock 120 days ahead has dated.
+Take the world in which 120 days have really passed, and the holder of the expired key states the old time. The vehicle has the same clock, the same files and the same handshake in both, so whatever connects in one accepts an expired certificate in the other.
+`cert revoke` is in the same position: if it held the list's date back because the gateways' certificate seems expired, it would do so after a real expiry too.
+
+Only a fresh signature of another party could tell the worlds apart. A certificate server could give one, through a new exchange with a gateway that the vehicle does not trust yet; that was not built, and a fleet need not have a server.
+A later revocation under a correct clock has more entries, and so replaces the misdated list wherever it arrives.
+
+**Tests.** `vehicle_clock_past_gateway_expiry` and `list_dated_past_gateway_expiry` are expected to fail.

@@ -13,3 +13,5 @@ Lists now travel in more directions, so an intermediate authority's list must ha
 **Cost.** A merge reads every record under the directory's lock. A restore still makes a used token usable until it expires: nothing that survives names it. The manual removes the tokens.
 
 **Test.** `the_server_takes_back_the_revocations_that_a_restore_has_lost`.
+
+**Not fixable.** A restored directory has the same bytes as before a token's use or a network's assignment, and the vehicle that got the certificate may not have connected since. No process could then know of either.

@@ -6,6 +6,8 @@ from entries import create_check, create_regression, run_entry
 # fmt: off
 ENTRIES = [
     create_check("credentials.check_expired_gateway_with_unset_clock", "the gateway's stated time is trusted", strict=True),
+    create_check("credentials.check_vehicle_clock_past_gateway_expiry", "it looks like a real expiry", strict=True),
+    create_check("credentials.check_list_dated_past_gateway_expiry", "it looks like a real expiry", strict=True),
     create_regression("credentials.check_dial_to_address_from_vehicle"),
     create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead"),
     create_regression("resets.check_new_node_id_in_copied_directory"),

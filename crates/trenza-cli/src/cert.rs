@@ -18,7 +18,7 @@ use time::format_description::well_known::Rfc3339;
 use trenza::{EXPIRY_WARNING_PERIOD, pki};
 use trenza_pki::{
     AuthorityDirectory, Change, Error, IssueRequest, Record, RenewalRequest, TokenRequest,
-    create_directory,
+    create_parent,
 };
 
 use crate::config::Role;
@@ -147,15 +147,19 @@ struct RevokeArguments {
 
 pub fn run(arguments: &CertArguments) -> Result<()> {
     let path = &arguments.directory;
+    // It may be a pipe, so it is read once, and before the lock is taken.
+    let root_key = arguments.root_key.as_ref().map(fs_err::read_to_string);
+    let root_key = root_key.transpose().context("--root-key")?;
     let directory = match arguments.command {
-        CertCommand::Init => create_directory(path).and_then(|()| AuthorityDirectory::open(path)),
+        CertCommand::Init => {
+            create_parent(&path.join("ca.pem")).and_then(|()| AuthorityDirectory::open(path))
+        }
         CertCommand::List { .. } | CertCommand::Serve(_) => AuthorityDirectory::open_unlocked(path),
         _ => AuthorityDirectory::open(path),
     };
     let mut directory = directory.context("run `trenza cert init` first")?;
-    if let Some(path) = &arguments.root_key {
-        fs_err::metadata(path).context("--root-key")?;
-        directory.set_root_key(path.clone());
+    if let Some(pem) = root_key {
+        directory.set_root_key(pem);
     }
     let mut output = Output::default();
     let result = match &arguments.command {

@@ -3,8 +3,8 @@
 //! Invariant: the command can be repeated after any failure, because the key is durable before the token is
 //! used; and it replaces a working identity only with `--replace`.
 
-use std::io::{Write, stdout};
-use std::os::unix::fs::MetadataExt;
+use std::io::{ErrorKind, Write, stdout};
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,8 +14,9 @@ use reqwest::Url;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use trenza::{CredentialFiles, PeerIdentity};
+use trenza_linux::trusted_path::{OFlags, SEARCH_FLAGS, open_path};
 use trenza_pki::est::{Client, Enrolment, VehicleKey};
-use trenza_pki::{Change, PRIVATE_MODE, PUBLIC_MODE, Token, create_directory};
+use trenza_pki::{Change, PRIVATE_MODE, PUBLIC_MODE, Token, create_parent, read_text, sync_parent};
 use trenza_proto::tls::{RevocationBundle, encode_pem_sections, encode_revocation_lists};
 
 use crate::check::check_credentials;
@@ -55,14 +56,24 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
     let header = format!("Enrolled-With: {}\n", token.compute_id());
     let certificate_path = files.certificate.display();
     let pending_path = files.private_key.with_added_extension("pending");
+    let paths = [&files.ca, &files.certificate, &files.private_key];
+    for path in paths.into_iter().chain(&files.revocation_list) {
+        // Among these errors is a link that root must not follow.
+        if let Err(error) = read_text(path)
+            && error.kind() == ErrorKind::PermissionDenied
+        {
+            return Err(error).context("key tls");
+        }
+    }
     if let Ok((identity, _)) = check_credentials(files, &config.state_directory, Role::Vehicle) {
         // An earlier run may have ended just after it wrote the certificate.
-        if let Ok(pending) = fs_err::read_to_string(&pending_path)
-            && fs_err::read_to_string(&files.private_key)?.contains(&pending)
+        if let Ok(pending) = read_text(&pending_path)
+            && !pending.is_empty()
+            && read_text(&files.private_key)?.contains(&pending)
         {
-            finish_enrolment(&config, &pending_path)?;
+            finish_enrolment(&config, &pending_path, &pending)?;
         }
-        if fs_err::read_to_string(&files.certificate).is_ok_and(|text| text.starts_with(&header)) {
+        if read_text(&files.certificate).is_ok_and(|text| text.starts_with(&header)) {
             return Ok(writeln!(
                 stdout(),
                 "already enrolled as {}",
@@ -75,13 +86,7 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
             );
         }
     }
-    for path in [&files.ca, &files.certificate, &files.private_key] {
-        create_directory(
-            path.parent()
-                .filter(|each| *each != "")
-                .unwrap_or(Path::new(".")),
-        )?;
-    }
+    paths.into_iter().try_for_each(|path| create_parent(path))?;
     let key = VehicleKey::load_or_create(&pending_path, "")?;
     let known = read_known_lists(&config);
     let enrol = async {
@@ -97,7 +102,7 @@ pub async fn run(arguments: &EnrolArguments) -> Result<()> {
         result.with_context(|| format!("cannot enrol at {url} under the token's authority"))?;
     let change = stage_files(files, &token, &enrolment, &key, header)?;
     crate::cert::commit_change(change)?;
-    finish_enrolment(&config, &pending_path)?;
+    finish_enrolment(&config, &pending_path, &key.to_pem())?;
     let name = PeerIdentity::new(enrolment.certificates).name().to_owned();
     Ok(writeln!(
         stdout(),
@@ -119,15 +124,29 @@ fn read_known_lists(config: &AgentConfig) -> RevocationBundle {
 }
 
 /// Gives the installed key to the agent's user, and then removes the sign of an unfinished run.
-fn finish_enrolment(config: &AgentConfig, pending_path: &Path) -> Result<()> {
+fn finish_enrolment(config: &AgentConfig, pending_path: &Path, key_pem: &str) -> Result<()> {
+    let path = &config.tls.private_key;
     // The agent's user owns its state directory, and must be able to read the key.
-    if let (Ok(metadata), true) = (
-        config.state_directory.metadata(),
+    if let (Ok(directory), true) = (
+        open_path(&config.state_directory, SEARCH_FLAGS),
         rustix::process::geteuid().is_root(),
     ) {
-        fs_err::os::unix::fs::chown(&config.tls.private_key, Some(metadata.uid()), None)?;
+        let give_key = || {
+            let file = open_path(path, OFlags::RDONLY | OFlags::NONBLOCK)?;
+            // Whoever can write to its directory may have put another file in its place.
+            let is_own =
+                key_pem.contains("-----END") && std::io::read_to_string(&file)?.contains(key_pem);
+            ensure!(is_own, "it does not hold the new key");
+            fchown(&file, Some(directory.metadata()?.uid()), None)?;
+            Ok(file.sync_all()?)
+        };
+        give_key()
+            .with_context(|| format!("cannot give {} to the agent's user", path.display()))?;
     }
-    Ok(fs_err::remove_file(pending_path)?)
+    sync_parent(&config.tls.certificate)?;
+    let mut change = Change::default();
+    change.stage_removal(pending_path.to_owned());
+    Ok(change.commit()?)
 }
 
 /// UTF-8, or UTF-16 after a byte order mark, which is what Windows PowerShell's `>` writes.

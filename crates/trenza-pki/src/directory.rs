@@ -11,6 +11,7 @@ mod model_tests;
 mod revocation;
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -25,8 +26,8 @@ use self::enrolment::generate_record_id;
 pub use self::enrolment::{RenewalRequest, TokenRequest};
 pub use self::revocation::Revocation;
 use crate::files::{
-    PRIVATE_MODE, PUBLIC_MODE, create_directory, is_pem_file, list_entries, read_certificate,
-    read_lists,
+    PRIVATE_MODE, PUBLIC_MODE, create_directory, is_pem_file, list_entries, open_directory,
+    read_certificate, read_lists, read_text,
 };
 use crate::grants::Assignment;
 use crate::inventory::{INTERMEDIATE_DIRECTORY, RevokedSet, list_ancestry};
@@ -41,8 +42,8 @@ const ISSUED_DIRECTORY: &str = "issued";
 /// An authority's directory. It is locked while this exists, so commit each [`Change`] before dropping it.
 pub struct AuthorityDirectory {
     path: PathBuf,
-    root_key_path: Option<PathBuf>,
-    _lock: Option<fs_err::File>,
+    root_key: Option<String>,
+    _lock: Option<File>,
 }
 
 /// What [`AuthorityDirectory::issue`] is to issue.
@@ -63,44 +64,44 @@ pub struct IssueRequest {
 impl AuthorityDirectory {
     /// Waits for the lock of the existing directory at `path`.
     pub fn open(path: &Path) -> Result<Self, Error> {
-        Self::open_with(path, fs_err::File::lock)
+        Self::open_with(path, File::lock)
     }
 
     /// For the server's requests, which run beside each other and [lock their name](Self::lock_name).
     pub(crate) fn open_shared(path: &Path) -> Result<Self, Error> {
-        Self::open_with(path, fs_err::File::lock_shared)
+        Self::open_with(path, File::lock_shared)
     }
 
     /// For reading only. It waits for nobody and delays nobody; each file is replaced atomically.
     pub fn open_unlocked(path: &Path) -> Result<Self, Error> {
-        fs_err::metadata(path)?;
+        open_directory(path)?;
         Ok(Self {
             path: path.to_owned(),
-            root_key_path: None,
+            root_key: None,
             _lock: None,
         })
     }
 
     fn open_with(
         path: &Path,
-        acquire_lock: fn(&fs_err::File) -> std::io::Result<()>,
+        acquire_lock: fn(&File) -> std::io::Result<()>,
     ) -> Result<Self, Error> {
         // flock(2) prefers no waiter, so overlapping requests could delay a revocation for ever. Whoever waits
         // holds this second lock, which stops new requests.
-        let queue = fs_err::File::open(path.join(ISSUED_DIRECTORY)).ok();
-        queue.iter().try_for_each(fs_err::File::lock)?;
-        let lock = fs_err::File::open(path)?;
+        let queue = open_directory(&path.join(ISSUED_DIRECTORY)).ok();
+        queue.iter().try_for_each(File::lock)?;
+        let lock = open_directory(path)?;
         acquire_lock(&lock)?;
         Ok(Self {
             path: path.to_owned(),
-            root_key_path: None,
+            root_key: None,
             _lock: Some(lock),
         })
     }
 
-    /// Reads the root's private key from `path` instead of `ca.key`.
-    pub fn set_root_key(&mut self, path: PathBuf) {
-        self.root_key_path = Some(path);
+    /// Uses the root's private key in `pem` instead of `ca.key`.
+    pub fn set_root_key(&mut self, pem: String) {
+        self.root_key = Some(pem);
     }
 
     /// The certificate's and the key's file of `name`, or of the authority for `None`.
@@ -180,7 +181,7 @@ impl AuthorityDirectory {
 
         let mut change = Change::default();
         if let Some(path) = self.find_unrecorded_certificate(name)? {
-            self.stage_record(&mut change, name, &fs_err::read_to_string(path)?)?;
+            self.stage_record(&mut change, name, &read_text(&path)?)?;
         }
         let chain = issued.certificate_pem + &issuer.encode_chain();
         self.stage_record(&mut change, name, &chain)?;
@@ -298,17 +299,21 @@ impl AuthorityDirectory {
         name: &str,
         certificate_pem: &str,
     ) -> Result<(), Error> {
-        create_directory(&self.path.join(ISSUED_DIRECTORY).join(name))?;
+        self.create_record_directory(name)?;
         let record = self.build_record_path(name, &generate_record_id());
         change.stage_file(record, certificate_pem, PUBLIC_MODE)
     }
 
+    fn create_record_directory(&self, name: &str) -> Result<PathBuf, Error> {
+        let parent = self.path.join(ISSUED_DIRECTORY);
+        create_directory(&parent)?;
+        create_directory(&parent.join(name)).map(|()| parent.join(name))
+    }
+
     /// Excludes the server's other requests for the valid `name`.
-    fn lock_name(&self, name: &str) -> Result<fs_err::File, Error> {
+    fn lock_name(&self, name: &str) -> Result<File, Error> {
         check_name(Role::Vehicle, name)?;
-        let path = self.path.join(ISSUED_DIRECTORY).join(name);
-        create_directory(&path)?;
-        let lock = fs_err::File::open(path)?;
+        let lock = open_directory(&self.create_record_directory(name)?)?;
         lock.lock()?;
         Ok(lock)
     }
@@ -368,11 +373,7 @@ impl AuthorityDirectory {
     }
 
     pub(crate) fn load_signers(&self) -> Result<Signers, Error> {
-        let default_path = || self.build_path(AUTHORITY_NAME, "key");
-        Signers::load(
-            &self.path,
-            self.root_key_path.clone().unwrap_or_else(default_path),
-        )
+        Signers::load(&self.path, self.root_key.clone())
     }
 
     pub(crate) fn load_issuer(&self) -> Result<Issuer, Error> {

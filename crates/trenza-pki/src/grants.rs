@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::files::list_entries;
+use crate::files::{list_entries, read_text};
 
 /// Holds a [`TokenGrant`] in `<token ID>.json` for each token.
 pub(crate) const TOKEN_DIRECTORY: &str = "tokens";
@@ -52,9 +52,10 @@ pub(crate) struct LateRenewal {
 
 /// `None` if the file is absent.
 pub(crate) fn read_grant<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, Error> {
-    match fs_err::read(path) {
-        Ok(json) => serde_json::from_slice(&json)
-            .map_err(|error| Error::InvalidGrant(path.to_owned(), error)),
+    match read_text(path) {
+        Ok(json) => {
+            serde_json::from_str(&json).map_err(|error| Error::InvalidGrant(path.to_owned(), error))
+        }
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error.into()),
     }

@@ -12,7 +12,7 @@ use trenza_proto::tls::{Lineage, LineageRevocations};
 use x509_parser::prelude::{CertificateRevocationList, FromDer, X509Certificate};
 
 use crate::Error;
-use crate::files::{list_entries, read_certificate, read_certificates, read_lists};
+use crate::files::{list_entries, read_certificate, read_certificates, read_lists, read_text};
 use crate::networks::read_networks;
 
 /// Holds `<random>.pem`, with a certificate and its key, for each intermediate authority.
@@ -141,7 +141,7 @@ impl Record {
         let Some((networks, lineage, parsed)) = parse() else {
             return Err(Error::InvalidCertificate(path));
         };
-        let text = fs_err::read_to_string(&path)?;
+        let text = read_text(&path)?;
         let origin = text
             .lines()
             .next()

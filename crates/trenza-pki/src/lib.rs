@@ -17,7 +17,7 @@ mod verifier;
 
 pub use directory::{AuthorityDirectory, IssueRequest, RenewalRequest, Revocation, TokenRequest};
 pub use error::{Denial, Error};
-pub use files::{Change, PRIVATE_MODE, PUBLIC_MODE, create_directory};
+pub use files::{Change, PRIVATE_MODE, PUBLIC_MODE, create_parent, read_text, sync_parent};
 pub use inventory::Record;
 pub use networks::{MAX_NETWORK_COUNT, NetworkClaim, NetworkError, overlaps, parse_network};
 pub use token::Token;

@@ -1,5 +1,6 @@
 //! The authorities of a directory: its root, whose key may be offline, and the intermediate ones.
 
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -8,14 +9,15 @@ use trenza::PeerIdentity;
 use trenza::pki::Authority;
 use trenza_proto::tls::{encode_pem_sections, is_self_signed};
 
-use crate::files::{is_pem_file, list_entries, read_certificates};
+use crate::files::{is_pem_file, list_entries, read_certificates, read_text};
 use crate::inventory::{INTERMEDIATE_DIRECTORY, RevokedSet};
 use crate::{Error, Record};
 
 pub(crate) struct Signers {
     /// The certificates of `ca.pem`, the directory's root first, whatever the file's order.
     pub anchors: Vec<CertificateDer<'static>>,
-    root_key_path: PathBuf,
+    /// An error of the kind `NotFound` if it is offline.
+    root_key: io::Result<String>,
     directory: PathBuf,
     /// From the oldest, each with its file.
     pub intermediates: Vec<(PathBuf, Authority)>,
@@ -45,12 +47,14 @@ impl Issuer {
 }
 
 impl Signers {
-    pub fn load(directory: &Path, root_key_path: PathBuf) -> Result<Self, Error> {
+    /// `root_key` takes the place of `ca.key`.
+    pub fn load(directory: &Path, root_key: Option<String>) -> Result<Self, Error> {
+        let root_key = root_key.map_or_else(|| read_text(&directory.join("ca.key")), Ok);
         let mut anchors = read_certificates(&directory.join("ca.pem"))?;
         let mut intermediates = Vec::new();
         for path in list_entries(&directory.join(INTERMEDIATE_DIRECTORY))? {
             if is_pem_file(&path) {
-                let text = fs_err::read_to_string(&path)?;
+                let text = read_text(&path)?;
                 let key = &text[text.find("-----BEGIN PRIVATE KEY").unwrap_or_default()..];
                 let authority = Authority::from_pem(&text, key);
                 let authority =
@@ -62,11 +66,10 @@ impl Signers {
             PeerIdentity::new(vec![authority.certificate().clone()]).find_not_before()
         });
         // During a replacement, the file has two roots. The key decides, or else the newest intermediate authority.
-        let key =
-            (anchors.len() > 1).then(|| fs_err::read_to_string(&root_key_path).unwrap_or_default());
+        let key = root_key.as_ref().ok().filter(|_| anchors.len() > 1);
         let has_key = |anchor: &CertificateDer<'_>| {
             let certificate = encode_pem_sections("CERTIFICATE", &[anchor]);
-            (key.as_ref()).is_some_and(|key| Authority::from_pem(&certificate, key).is_ok())
+            key.is_some_and(|key| Authority::from_pem(&certificate, key).is_ok())
         };
         let root_index = anchors.iter().position(has_key).or_else(|| {
             let (_, newest) = intermediates.last()?;
@@ -78,7 +81,7 @@ impl Signers {
         Ok(Self {
             earlier_intermediates: earlier.map(|(_, authority)| authority).collect(),
             anchors,
-            root_key_path,
+            root_key,
             directory: directory.to_owned(),
             intermediates,
         })
@@ -86,13 +89,19 @@ impl Signers {
 
     pub fn load_root(&self) -> Result<Authority, Error> {
         let certificate = encode_pem_sections("CERTIFICATE", &self.anchors[..1]);
-        Authority::from_pem(&certificate, &fs_err::read_to_string(&self.root_key_path)?)
+        let key = (self.root_key.as_ref())
+            .map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
+        Authority::from_pem(&certificate, key)
             .map_err(|error| Error::InvalidAuthority(self.directory.clone(), error))
+    }
+
+    fn is_root_offline(&self) -> bool {
+        (self.root_key.as_ref()).is_err_and(|error| error.kind() == ErrorKind::NotFound)
     }
 
     /// The intermediate authorities, and the root unless its key is offline.
     pub fn into_authorities(self) -> Result<Vec<Authority>, Error> {
-        let has_root = self.intermediates.is_empty() || fs_err::exists(&self.root_key_path)?;
+        let has_root = self.intermediates.is_empty() || !self.is_root_offline();
         let root = has_root.then(|| self.load_root()).transpose()?;
         Ok(root
             .into_iter()
@@ -116,7 +125,7 @@ impl Signers {
                     });
                 }
             }
-            if !fs_err::exists(&self.root_key_path)? {
+            if self.is_root_offline() {
                 return Err(Error::NoIssuer(self.directory));
             }
         }

@@ -55,6 +55,32 @@ def check_expired_gateway_with_unset_clock(has_trigger):
     )
 
 
+def assert_connection_with_offsets(
+    vehicle_offset_days: int, list_offset_days: int
+) -> None:
+    """The gateway's certificate lasts 90 days, and the vehicle's 825."""
+    run_cert("init")
+    run_cert(
+        "issue", "--role", "gateway", "--name", "gateway.test", "--validity-days", "90"
+    )
+    run_cert("issue", "--role", "vehicle", "--name", "stolen")
+    run_cert("revoke", "--name", "stolen", prefix=create_clock_prefix(list_offset_days))
+    agent = Testbed([FEED]).create_agent()
+    agent.prefix = create_clock_prefix(vehicle_offset_days)
+    agent.start_process()
+    assert wait_until(agent.is_connected, 30), "the vehicle refuses the gateway"
+
+
+def check_vehicle_clock_past_gateway_expiry(has_trigger: bool) -> None:
+    """A vehicle connects although its clock is ahead, and within its own certificate's validity."""
+    assert_connection_with_offsets(120 if has_trigger else 30, 0)
+
+
+def check_list_dated_past_gateway_expiry(has_trigger: bool) -> None:
+    """A vehicle whose clock is unset connects although a clock that was ahead has dated its list."""
+    assert_connection_with_offsets(-10_000, 120 if has_trigger else 30)
+
+
 def check_dial_to_address_from_vehicle(has_trigger):
     """A gateway sends nothing to an address that only a vehicle has named."""
     testbed = Testbed([FEED], peers=None if has_trigger else [])

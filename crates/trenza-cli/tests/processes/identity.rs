@@ -1,10 +1,11 @@
 //! `trenza cert` and `trenza check`, and revocation and rotation on running processes.
 
 mod distribution;
-mod enrolment;
+pub mod enrolment;
 mod expiry;
 mod files;
 mod formats;
+mod links;
 mod reload;
 mod renaming;
 mod renewal;

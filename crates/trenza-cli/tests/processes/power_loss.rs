@@ -1,5 +1,6 @@
 //! Uploads across a power loss of the store's or the spool's disk.
 
+mod authority;
 mod btrfs;
 mod cloned_store;
 mod false_marks;

@@ -19,7 +19,7 @@ use x509_parser::prelude::{FromDer, X509Certificate};
 use super::{
     AuthorityDirectory, IssueRequest, check_name, compute_validity, list_uris, select_networks,
 };
-use crate::files::{PRIVATE_MODE, PUBLIC_MODE, create_directory, read_certificates};
+use crate::files::{PRIVATE_MODE, PUBLIC_MODE, create_directory, read_certificates, read_text};
 use crate::grants::{
     Assignment, LateRenewal, RENEWAL_DIRECTORY, RenewalGrant, TOKEN_DIRECTORY, TokenGrant,
     list_grants, read_grant,
@@ -298,7 +298,7 @@ impl AuthorityDirectory {
             return Err(Denial::Certificate(rustls::CertificateError::Revoked.into()).into());
         }
         if record.is_revoked || record.not_before > UnixTime::now() {
-            self.stage_record(change, name, &fs_err::read_to_string(&path)?)?;
+            self.stage_record(change, name, &read_text(&path)?)?;
             return Ok(None);
         }
         // An earlier server may have ended between the rename and this.

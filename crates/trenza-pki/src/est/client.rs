@@ -29,7 +29,7 @@ use super::messages::{
     REQUEST_TYPE, decode_certificates, encode_body,
 };
 use super::tls::{Trust, build_client};
-use crate::files::PRIVATE_MODE;
+use crate::files::{PRIVATE_MODE, read_text, sync_parent};
 use crate::networks::encode_uri;
 use crate::{Change, Error, NetworkClaim, Token};
 
@@ -63,8 +63,9 @@ impl VehicleKey {
     /// The key at `path`, which is created durably if it is absent or damaged. A request whose answer is lost can
     /// then be repeated with the same key. A new file begins with the explanatory text `header`.
     pub fn load_or_create(path: &Path, header: &str) -> Result<Self, Error> {
-        match fs_err::read(path).map(|text| KeyPair::from_pem(&String::from_utf8_lossy(&text))) {
-            Ok(Ok(key)) => return Ok(Self(key)),
+        match read_text(path).map(|text| KeyPair::from_pem(&text)) {
+            // An earlier process may have ended between the rename and the sync.
+            Ok(Ok(key)) => return Ok(sync_parent(path).map(|()| Self(key))?),
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
             _ => {}
         }

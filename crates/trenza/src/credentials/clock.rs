@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::UnixTime;
 use rustls::time_provider::TimeProvider;
 
+use super::pem::read_state_file;
 use super::write_state_file;
 use crate::PeerIdentity;
 
@@ -238,7 +239,7 @@ fn read_system_time() -> Duration {
 
 /// An unreadable file counts as absent, and the next confirmation replaces it.
 fn load_confirmed_time(directory: &Path) -> Option<Duration> {
-    let text = std::fs::read_to_string(directory.join(FILE_NAME)).ok()?;
+    let text = String::from_utf8(read_state_file(&directory.join(FILE_NAME)).ok()?).ok()?;
     Some(Duration::from_secs(text.trim().parse::<u32>().ok()?.into()))
 }
 

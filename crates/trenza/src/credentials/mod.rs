@@ -23,7 +23,7 @@ use rustls::sign::CertifiedKey;
 use tokio::sync::watch;
 use trenza_proto::tls::build_client_tls;
 
-use self::pem::read_sections;
+use self::pem::{read_sections, read_state_sections};
 use self::received_lists::load_verified_bundle;
 use self::renewed_identity::RenewedIdentity;
 use self::saved_certificates::{AUTHORITIES_NAME, CERTIFICATE_NAME};
@@ -39,6 +39,7 @@ pub use selection::IdentityCheck;
 pub(crate) use settings::TlsSettings;
 
 type Chain = Vec<CertificateDer<'static>>;
+type Identity = (Chain, PrivateKeyDer<'static>);
 
 /// PEM files with an endpoint's credentials.
 #[derive(Clone, Debug)]
@@ -115,30 +116,28 @@ impl CredentialFiles {
     /// Saved lists, authorities and a saved certificate of `private_key` also stand in for a file that exists and
     /// is unusable, as they did before the restart.
     pub fn load_with_state(&self, state_directory: &Path) -> Result<Credentials, EndpointError> {
-        let list_paths = |path: &Path, saved_name| {
-            let saved_path = path.exists().then(|| state_directory.join(saved_name));
-            std::iter::once(path.to_owned()).chain(saved_path)
+        let read_saved = |name| read_state_sections(&state_directory.join(name), "CERTIFICATE");
+        let saved_authorities: Chain = read_saved(AUTHORITIES_NAME).unwrap_or_default();
+        let renewed = RenewedIdentity::load(state_directory);
+        let read_selected = || match &renewed {
+            Some(renewed) if renewed.applies_to(self, state_directory) => Ok(renewed.to_identity()),
+            _ => self.read_identity(),
         };
-        let saved_authorities =
-            read_sections(&state_directory.join(AUTHORITIES_NAME), "CERTIFICATE")
-                .unwrap_or_default();
-        let selected = self.select_renewed_identity(state_directory);
-        let stand_in = RenewedIdentity::load(self, state_directory)
-            .filter(|renewed| renewed.can_stand_in(self, state_directory))
-            .map(|_| self.build_renewed_files(state_directory));
-        for ca in list_paths(&self.ca, AUTHORITIES_NAME) {
-            let identities =
-                list_paths(&selected.certificate, CERTIFICATE_NAME).map(|certificate| Self {
-                    certificate,
-                    ..selected.clone()
-                });
-            let identities = identities.chain(stand_in.clone());
-            let candidates = identities.flat_map(|files| {
-                Self {
-                    ca: ca.clone(),
-                    ..files
-                }
-                .load_with_saved_lists(state_directory)
+        let read_saved_identity = || {
+            let chain = read_saved(CERTIFICATE_NAME).ok();
+            let keys = read_sections(&self.private_key, pem::PRIVATE_KEY_LABEL).ok();
+            (chain.filter(|_| self.certificate.exists())).zip(keys?.into_iter().next())
+        };
+        let stand_in = (renewed.as_ref()).filter(|each| each.can_stand_in(self, state_directory));
+        let has_saved_authorities = self.ca.exists() && !saved_authorities.is_empty();
+        let authority_sets = (read_sections(&self.ca, "CERTIFICATE").ok().into_iter())
+            .chain(has_saved_authorities.then(|| saved_authorities.clone()));
+        for authorities in authority_sets {
+            let identities = (read_selected().ok().into_iter())
+                .chain(read_saved_identity())
+                .chain(stand_in.map(RenewedIdentity::to_identity));
+            let candidates = identities.flat_map(|identity| {
+                self.build_with_lists(authorities.clone(), identity, state_directory)
             });
             // Intact authorities apply even if the own certificate is not theirs: the others may be compromised.
             let usable = candidates.filter(|credentials| {
@@ -149,30 +148,37 @@ impl CredentialFiles {
                 return Ok(credentials);
             }
         }
-        selected.load_with_saved_lists(state_directory)
+        let authorities = read_sections(&self.ca, "CERTIFICATE")?;
+        self.build_with_lists(authorities, read_selected()?, state_directory)
     }
 
-    fn load_with_saved_lists(&self, state_directory: &Path) -> Result<Credentials, EndpointError> {
+    fn build_with_lists(
+        &self,
+        authorities: Chain,
+        (certificates, private_key): Identity,
+        state_directory: &Path,
+    ) -> Result<Credentials, EndpointError> {
         let saved = SavedLists::load(state_directory);
-        let add_saved_lists = |files: &Self| {
-            let mut credentials = files.load()?;
-            load_verified_bundle(state_directory, &credentials.authorities)
-                .extend_lists(&mut credentials.revocation_lists);
+        let add_saved_lists = |mut revocation_lists| {
+            load_verified_bundle(state_directory, &authorities).extend_lists(&mut revocation_lists);
+            let mut credentials = Credentials {
+                authorities: authorities.clone(),
+                certificates: certificates.clone(),
+                private_key: private_key.clone_key(),
+                revocation_lists,
+            };
             (credentials.retain_revocations(saved.get_lists()))
                 .map_err(EndpointError::Credentials)?;
             Ok(credentials)
         };
         let has_file = self.revocation_list.as_deref().is_some_and(Path::exists);
-        match add_saved_lists(self) {
-            Err(_) if has_file && !saved.get_lists().is_empty() => add_saved_lists(&Self {
-                revocation_list: None,
-                ..self.clone()
-            }),
+        match self.read_own_lists().and_then(add_saved_lists) {
+            Err(_) if has_file && !saved.get_lists().is_empty() => add_saved_lists(Vec::new()),
             result => result,
         }
     }
 
-    fn read_identity(&self) -> Result<(Chain, PrivateKeyDer<'static>), EndpointError> {
+    fn read_identity(&self) -> Result<Identity, EndpointError> {
         let chain = read_sections(&self.certificate, "CERTIFICATE")?;
         let key = read_sections(&self.private_key, pem::PRIVATE_KEY_LABEL)?.remove(0);
         Ok((order_chain(chain, &key), key))
@@ -186,7 +192,15 @@ impl CredentialFiles {
     pub fn read_revocation_lists(
         path: &Path,
     ) -> Result<Vec<CertificateRevocationListDer<'static>>, EndpointError> {
-        read_sections(path, pem::REVOCATION_LIST_LABEL)
+        Self::parse_revocation_lists(path, std::fs::read(path))
+    }
+
+    /// As [`Self::read_revocation_lists`], with the result of a read that the caller has made.
+    pub fn parse_revocation_lists(
+        path: &Path,
+        contents: io::Result<Vec<u8>>,
+    ) -> Result<Vec<CertificateRevocationListDer<'static>>, EndpointError> {
+        pem::parse_file(path, contents, pem::REVOCATION_LIST_LABEL)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reads PEM files, and refuses what the parser would silently skip.
 
-use std::io;
+use std::io::{self, Read};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use rustls::pki_types::pem::PemObject;
@@ -18,7 +19,34 @@ pub(super) fn read_sections<T: PemObject>(
     path: &Path,
     label: &str,
 ) -> Result<Vec<T>, EndpointError> {
-    std::fs::read(path)
+    parse_file(path, std::fs::read(path), label)
+}
+
+/// As [`read_sections`], for a [file of the state directory](read_state_file).
+pub(super) fn read_state_sections<T: PemObject>(
+    path: &Path,
+    label: &str,
+) -> Result<Vec<T>, EndpointError> {
+    parse_file(path, read_state_file(path), label)
+}
+
+/// It follows no link: root runs commands that read the directory, whose owner could place one.
+pub(super) fn read_state_file(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut options, mut contents) = (std::fs::File::options(), Vec::new());
+    options
+        .read(true)
+        .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
+    options.open(path)?.read_to_end(&mut contents)?;
+    Ok(contents)
+}
+
+/// `contents` is the result of reading the file at `path`.
+pub(super) fn parse_file<T: PemObject>(
+    path: &Path,
+    contents: io::Result<Vec<u8>>,
+    label: &str,
+) -> Result<Vec<T>, EndpointError> {
+    contents
         .and_then(|contents| parse_sections(&contents, label).map_err(io::Error::other))
         .map_err(|error| EndpointError::from_file(path, error))
 }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use trenza_proto::tls::RevocationBundle;
 
+use super::pem::read_state_file;
 use super::write_state_file;
 use crate::CredentialFiles;
 
@@ -13,7 +14,7 @@ impl CredentialFiles {
     /// The lists that an endpoint with `state_directory` has [received](crate::Endpoint::add_revocations).
     /// An unreadable file counts as absent: its entries are also among the saved lists, and peers send it again.
     pub fn read_received_revocations(state_directory: &Path) -> RevocationBundle {
-        let text = std::fs::read(state_directory.join(FILE_NAME)).unwrap_or_default();
+        let text = read_state_file(&state_directory.join(FILE_NAME)).unwrap_or_default();
         RevocationBundle::from_pem(&text).unwrap_or_default()
     }
 }

@@ -103,7 +103,7 @@ impl CredentialReloader {
         let mut reader = None;
         let source = match source {
             CredentialSource::Files(files) => {
-                let renewed = state_directory.and_then(|path| RenewedIdentity::load(&files, path));
+                let renewed = state_directory.and_then(RenewedIdentity::load);
                 let is_vehicle =
                     settings.server_name.is_some() && settings.roles == PeerRoles::VehicleToGateway;
                 reader = Some(FileReader {

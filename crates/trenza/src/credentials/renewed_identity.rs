@@ -10,10 +10,10 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use trenza_proto::tls::encode_pem_sections;
 
-use super::pem::{PRIVATE_KEY_LABEL, read_sections};
+use super::pem::{PRIVATE_KEY_LABEL, read_sections, read_state_file, read_state_sections};
 use super::saved_certificates::CERTIFICATE_NAME;
-use super::{Chain, has_key, write_state_file};
-use crate::{CredentialFiles, PeerIdentity};
+use super::{Chain, Identity, has_key, write_state_file};
+use crate::{CredentialFiles, EndpointError, PeerIdentity};
 
 const FILE_NAME: &str = "renewed-identity.pem";
 /// Holds an identity on trial. No process reads it.
@@ -31,17 +31,32 @@ pub(super) struct RenewedIdentity {
 
 impl RenewedIdentity {
     /// `None` if the file is absent or unusable.
-    pub fn load(files: &CredentialFiles, state_directory: &Path) -> Option<Self> {
-        let renewed = files.build_renewed_files(state_directory);
-        let (certificates, private_key) = renewed.read_identity().ok()?;
-        let text = std::fs::read_to_string(&renewed.certificate).ok()?;
-        let text = text.replace(" CERTIFICATE-", " OWN-");
-        let text = text.replace("REPLACED OWN", "CERTIFICATE");
+    pub fn load(state_directory: &Path) -> Option<Self> {
+        let text =
+            String::from_utf8(read_state_file(&state_directory.join(FILE_NAME)).ok()?).ok()?;
+        let start = text.find(&format!("-----BEGIN {REPLACED_LABEL}"));
+        let (own, replaced) = text.split_at(start.unwrap_or(text.len()));
+        let parse_chain = |text: &str| -> Option<Chain> {
+            (CertificateDer::pem_slice_iter(text.as_bytes()).map(Result::ok)).collect()
+        };
         Some(Self {
-            certificates,
-            private_key,
-            replaced: Vec::from_iter(CertificateDer::pem_slice_iter(text.as_bytes()).flatten()),
+            certificates: parse_chain(own).filter(|chain| !chain.is_empty())?,
+            private_key: PrivateKeyDer::from_pem_slice(own.as_bytes()).ok()?,
+            replaced: parse_chain(&replaced.replace(REPLACED_LABEL, "CERTIFICATE"))
+                .unwrap_or_default(),
         })
+    }
+
+    pub fn to_identity(&self) -> Identity {
+        (self.certificates.clone(), self.private_key.clone_key())
+    }
+
+    /// Whether it takes the place of the configured certificate of `files`.
+    pub fn applies_to(&self, files: &CredentialFiles, state_directory: &Path) -> bool {
+        match read_sections(&files.certificate, "CERTIFICATE") {
+            Ok(configured) => self.replaces(&configured),
+            Err(_) => self.can_stand_in(files, state_directory),
+        }
     }
 
     /// Whether it descends from the `configured` certificates, in any order.
@@ -54,19 +69,19 @@ impl RenewedIdentity {
     /// saved copy of the certificate in use are the evidence, in that order.
     pub fn can_stand_in(&self, files: &CredentialFiles, state_directory: &Path) -> bool {
         let own = PeerIdentity::new(self.certificates.clone());
-        let has_own_name = |path: &Path| {
-            read_sections(path, "CERTIFICATE").is_ok_and(|chain: Chain| {
-                (chain.into_iter()).any(|each| PeerIdentity::new(vec![each]).name() == own.name())
-            })
+        let has_own_name = |chain: Result<Chain, EndpointError>| {
+            let mut certificates = chain.into_iter().flatten();
+            certificates.any(|each| PeerIdentity::new(vec![each]).name() == own.name())
         };
         let saved_path = state_directory.join(CERTIFICATE_NAME);
+        let was_in_use = has_own_name(read_state_sections(&saved_path, "CERTIFICATE"));
         let has_replaced_key = read_sections(&files.private_key, PRIVATE_KEY_LABEL)
             .map(|keys| self.replaced.iter().any(|each| has_key(each, &keys[0])));
-        has_own_name(&files.certificate)
+        has_own_name(read_sections(&files.certificate, "CERTIFICATE"))
             || match has_replaced_key {
                 // An operator may have had the same key certified under another name.
-                Ok(has_key) => has_key && (has_own_name(&saved_path) || !saved_path.exists()),
-                Err(_) => has_own_name(&saved_path),
+                Ok(has_key) => has_key && (was_in_use || !saved_path.exists()),
+                Err(_) => was_in_use,
             }
     }
 
@@ -95,22 +110,13 @@ impl CredentialFiles {
     /// These files, with the [renewed](crate::Endpoint::start_identity_trial) key and certificate in
     /// `state_directory` if those apply.
     pub fn select_renewed_identity(&self, state_directory: &Path) -> Self {
-        let applies =
-            |renewed: RenewedIdentity| match read_sections(&self.certificate, "CERTIFICATE") {
-                Ok(configured) => renewed.replaces(&configured),
-                Err(_) => renewed.can_stand_in(self, state_directory),
-            };
-        match RenewedIdentity::load(self, state_directory).is_some_and(applies) {
-            true => self.build_renewed_files(state_directory),
-            false => self.clone(),
-        }
-    }
-
-    pub(super) fn build_renewed_files(&self, state_directory: &Path) -> Self {
-        Self {
-            certificate: state_directory.join(FILE_NAME),
-            private_key: state_directory.join(FILE_NAME),
-            ..self.clone()
+        match RenewedIdentity::load(state_directory) {
+            Some(renewed) if renewed.applies_to(self, state_directory) => Self {
+                certificate: state_directory.join(FILE_NAME),
+                private_key: state_directory.join(FILE_NAME),
+                ..self.clone()
+            },
+            _ => self.clone(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use rustls::pki_types::CertificateDer;
 use trenza_proto::tls::encode_pem_sections;
 
-use super::pem::read_sections;
+use super::pem::read_state_sections;
 use super::write_state_file;
 use crate::Credentials;
 
@@ -22,7 +22,7 @@ pub(super) struct SavedCertificates {
 
 impl SavedCertificates {
     pub fn load(state_directory: &Path) -> Self {
-        let read_file = |name| read_sections(&state_directory.join(name), "CERTIFICATE");
+        let read_file = |name| read_state_sections(&state_directory.join(name), "CERTIFICATE");
         Self {
             state_directory: state_directory.to_owned(),
             files: [AUTHORITIES_NAME, CERTIFICATE_NAME]

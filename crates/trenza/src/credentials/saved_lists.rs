@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 use rustls::pki_types::CertificateRevocationListDer;
 use trenza_proto::tls::encode_revocation_lists;
 
+use super::pem::{REVOCATION_LIST_LABEL, read_state_sections};
 use super::write_state_file;
-use crate::{CredentialFiles, EndpointError};
+use crate::EndpointError;
 
 const FILE_NAME: &str = "applied-revocations.crl";
 
@@ -22,7 +23,7 @@ pub(super) struct SavedLists {
 impl SavedLists {
     /// Reads the file in `state_directory`. An unreadable one counts as absent.
     pub fn load(state_directory: &Path) -> Self {
-        let result = CredentialFiles::read_revocation_lists(&state_directory.join(FILE_NAME));
+        let result = read_state_sections(&state_directory.join(FILE_NAME), REVOCATION_LIST_LABEL);
         let lists = result.unwrap_or_else(|error| {
             if !matches!(&error, EndpointError::File { error, .. } if error.kind() == ErrorKind::NotFound) {
                 tracing::warn!(%error, "cannot read the saved revocation lists");

@@ -162,10 +162,7 @@ impl FileSelector {
         }
         let identity = contents.certificates.and_then(|chain| {
             match self.renewed.as_ref().filter(|each| each.replaces(&chain)) {
-                Some(renewed) => Ok((
-                    renewed.certificates.clone(),
-                    renewed.private_key.clone_key(),
-                )),
+                Some(renewed) => Ok(renewed.to_identity()),
                 None => {
                     let key = contents.private_keys?.remove(0);
                     Ok((order_chain(chain, &key), key))
