@@ -86,7 +86,7 @@ fn check_diversion(has_connectors: bool) {
     while start.elapsed() < Duration::from_secs(12) {
         assert_ne!(find_instance(), failed_index);
     }
-    let reason = "monitor: the service's health_check fails";
+    let reason = "monitor: the service's health_check fails, or its host is silent";
     wait_for_status(&testbed.gateways[0], "/vehicles/0/reasons/0", reason);
     wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "late");
     assert_eq!(get_agent_page(&testbed, "/readyz").0, 503);
