@@ -94,26 +94,31 @@ fn path_that_leaves_a_restricted_link_sends_no_barred_class_on_it() {
 
 #[test]
 fn class_whose_only_working_link_has_no_path_id_gets_a_path() {
+    const ID_COUNT: usize = 20;
     // The other links either fail, or work but are restricted.
-    for restricted_count in [1, 8] {
-        let mut setup = Setup::new([40; 9].map(|rtt| build_link(2000, rtt, 0.0)), 1, 1);
+    for restricted_count in [1, ID_COUNT] {
+        let mut setup = Setup::new(
+            [40; ID_COUNT + 1].map(|rtt| build_link(2000, rtt, 0.0)),
+            1,
+            1,
+        );
         for interface in &mut setup.client.interfaces[..restricted_count] {
             interface.classes = build_realtime_set();
         }
         let mut network = setup.start();
-        network.set_link_up(8, false);
+        network.set_link_up(ID_COUNT, false);
         let pair = network.connect(Class::Realtime);
         (network.borrow_client(pair.client)).set_default_class(Class::Standard);
         network.run_for(SETTLING_TIME);
-        network.set_link_up(8, true);
-        (restricted_count..8).for_each(|link| network.set_black_hole(link, true));
+        network.set_link_up(ID_COUNT, true);
+        (restricted_count..ID_COUNT).for_each(|link| network.set_black_hole(link, true));
         let age = measure_message_age(&mut network, pair, &[true]);
         assert!(age < get_recovery_bound(40), "{restricted_count}: {age:?}");
         let connection = network.borrow_client(pair.client);
         let healthy_count = (connection.paths())
             .filter(|path| path.link.health == LinkHealth::Healthy)
             .count();
-        assert_eq!(healthy_count, (restricted_count + 1).min(8));
+        assert_eq!(healthy_count, (restricted_count + 1).min(ID_COUNT));
     }
 }
 
