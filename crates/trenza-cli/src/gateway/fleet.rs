@@ -95,6 +95,8 @@ pub struct Fleet {
     missing_peers_warning: Once,
     file: StateFile,
     forgotten_file: StateFile,
+    /// Locked during a save, so that `trenza fleet forget` also waits for one that has begun.
+    saved_forgotten_version: tokio::sync::Mutex<u64>,
     stall_count: AtomicU64,
 }
 
@@ -103,9 +105,8 @@ impl Fleet {
     pub fn open(node_id: u16, state_directory: &Path) -> Self {
         let (file, vehicles) = StateFile::open(state_directory.join("fleet.json"));
         let now_ms = read_clock_ms();
-        let mut table = Table::restore(now_ms, vehicles);
         let (forgotten_file, forgotten) = StateFile::open(state_directory.join("forgotten.json"));
-        table.merge_forgotten(forgotten, 0);
+        let table = Table::restore(now_ms, vehicles, forgotten);
         let restored = table.list_vehicles().into_iter();
         let restored = restored.filter(|vehicle| vehicle.node_id == node_id);
         let sample_state = SampleState {
@@ -127,6 +128,7 @@ impl Fleet {
             missing_peers_warning: Once::new(),
             file,
             forgotten_file,
+            saved_forgotten_version: Default::default(),
             events: FleetHistory::open(state_directory),
             stall_count: AtomicU64::default(),
         }
@@ -225,18 +227,23 @@ impl Fleet {
         );
         let forgotten = [(name.to_owned(), read_clock_ms())].into();
         self.table.lock().unwrap().merge_forgotten(forgotten, 0);
-        self.save_forgotten().await;
+        (self.save_forgotten().await)
+            .with_context(|| format!("{name} is forgotten, but may return at a restart"))?;
         info!(vehicle = name, "vehicle forgotten");
         Ok(())
     }
 
-    async fn save_forgotten(&self) {
-        let forgotten = self.table.lock().unwrap().take_unsaved_forgotten();
+    async fn save_forgotten(&self) -> Result<()> {
+        let mut saved_version = self.saved_forgotten_version.lock().await;
+        let mut version = *saved_version;
+        let forgotten = self.table.lock().unwrap().list_forgotten(&mut version);
         if let Some(mut forgotten) = forgotten {
             let step_ms = read_clock_step_ms();
             (forgotten.values_mut()).for_each(|time_ms| *time_ms += step_ms);
-            self.forgotten_file.save(forgotten).await;
+            self.forgotten_file.try_save(forgotten).await?;
         }
+        *saved_version = version;
+        Ok(())
     }
 
     pub fn get_stall_count(&self) -> u64 {
@@ -373,11 +380,14 @@ impl Fleet {
             (vehicles.iter_mut()).for_each(|each| table::shift_times(Arc::make_mut(each), step_ms));
         }
         let vehicle_count = vehicles.len();
-        tokio::join!(
+        let (_, result, _) = tokio::join!(
             self.file.save(vehicles),
             self.save_forgotten(),
             self.events.history.flush()
         );
+        if let Err(error) = result {
+            warn!(%error, "cannot save the forgotten vehicles");
+        }
         vehicle_count
     }
 }

@@ -31,22 +31,25 @@ pub struct Table {
     changes: BTreeMap<(u16, u64), Arc<VehicleStatus>>,
     version: u64,
     needs_save: bool,
-    /// No row has a packet from before its vehicle's time here.
+    /// No vehicle here has a row.
     forgotten: ForgottenVehicles,
-    /// It rises with each addition to `forgotten`.
+    /// It rises with each change of `forgotten`.
     forgotten_version: u64,
-    saved_forgotten_version: u64,
 }
 
 impl Table {
-    /// A table with saved `vehicles`. If the clock has gone back, so do their times.
-    pub fn restore(now_ms: i64, vehicles: Vec<VehicleStatus>) -> Self {
-        let latest_ms = vehicles.iter().map(|vehicle| vehicle.update_time_ms).max();
+    /// A table with saved `vehicles` and `forgotten` ones. If the clock has gone back, so do their times.
+    pub fn restore(
+        now_ms: i64,
+        vehicles: Vec<VehicleStatus>,
+        forgotten: ForgottenVehicles,
+    ) -> Self {
+        let times_ms = vehicles.iter().map(|vehicle| vehicle.update_time_ms);
+        let latest_ms = times_ms.chain(forgotten.values().copied()).max();
+        let offset_ms = now_ms.saturating_sub(latest_ms.unwrap_or(0)).min(0);
         let mut table = Self::default();
-        table.merge_vehicles(
-            vehicles,
-            now_ms.saturating_sub(latest_ms.unwrap_or(0)).min(0),
-        );
+        table.merge_vehicles(vehicles, offset_ms);
+        table.merge_forgotten(forgotten, offset_ms);
         table
     }
 
@@ -77,6 +80,10 @@ impl Table {
         let is_forgotten = self.forgotten.get(&status.name) >= Some(&status.packet_time_ms);
         if is_forgotten || old.is_some_and(|old| !is_newer(&status, old)) {
             return false;
+        }
+        // The vehicle has returned, and no later error of a clock may hide it again.
+        if self.forgotten.remove(&status.name).is_some() {
+            self.forgotten_version += 1;
         }
         if let Some(old) = old {
             status = inherit_report(status, old);
@@ -124,9 +131,10 @@ impl Table {
             if self.forgotten.get(&name) > Some(&time_ms.saturating_sub(MAX_TRANSIT_MS)) {
                 continue;
             }
-            if (self.rows.get(&name)).is_some_and(|(_, row)| row.packet_time_ms <= time_ms)
-                && let Some((version, row)) = self.rows.remove(&name)
-            {
+            if (self.rows.get(&name)).is_some_and(|(_, row)| row.packet_time_ms > time_ms) {
+                continue;
+            }
+            if let Some((version, row)) = self.rows.remove(&name) {
                 self.changes.remove(&(row.node_id, version));
             }
             self.forgotten.insert(name, time_ms);
@@ -135,16 +143,10 @@ impl Table {
         }
     }
 
-    /// All forgotten vehicles, if there is a new one since `version`, which this advances.
+    /// All forgotten vehicles, if they have changed since `version`, which this advances.
     pub fn list_forgotten(&self, version: &mut u64) -> Option<ForgottenVehicles> {
         (std::mem::replace(version, self.forgotten_version) != self.forgotten_version)
             .then(|| self.forgotten.clone())
-    }
-
-    pub fn take_unsaved_forgotten(&mut self) -> Option<ForgottenVehicles> {
-        let mut version =
-            std::mem::replace(&mut self.saved_forgotten_version, self.forgotten_version);
-        self.list_forgotten(&mut version)
     }
 
     pub fn get_status(&self, name: &str) -> Option<Arc<VehicleStatus>> {
@@ -352,6 +354,24 @@ mod tests {
         }
     }
 
+    fn restore_table(now_ms: i64, vehicles: Vec<VehicleStatus>) -> Table {
+        Table::restore(now_ms, vehicles, ForgottenVehicles::new())
+    }
+
+    #[test]
+    fn a_forgotten_vehicle_that_returns_stays_listed_after_a_start_with_a_slow_clock() {
+        let forgotten = ForgottenVehicles::from([(String::new(), 50_000)]);
+        let status = create_status(1, Healthy, None, 99);
+        // Release 0.5 kept the entry after the return.
+        let table = Table::restore(10_000, vec![status], forgotten.clone());
+        assert_eq!((table.rows.len(), table.forgotten.len()), (1, 0));
+
+        let mut table = Table::restore(10_000, Vec::new(), forgotten);
+        assert!(!table.merge_status(create_status(1, Healthy, None, 9)));
+        assert!(table.merge_status(create_status(1, Healthy, None, 11)));
+        assert!(table.forgotten.is_empty());
+    }
+
     fn create_node((node_id, answering): (u16, bool)) -> NodeStatus {
         NodeStatus {
             node_id: Some(node_id),
@@ -420,7 +440,7 @@ mod tests {
             state_time_ms: time_s * 1000,
             ..create_status(node_id, Late, Some(time_s), time_s)
         });
-        let status = &Table::restore(100_000, vehicles.into()).list_vehicles()[0];
+        let status = &restore_table(100_000, vehicles.into()).list_vehicles()[0];
         assert_eq!((status.node_id, status.state_time_ms), (2, 50_000));
     }
 
@@ -439,7 +459,7 @@ mod tests {
             let loser = create_status(1, loser.0, loser.1, loser.2);
             let winner = create_status(2, winner.0, winner.1, winner.2);
             for order in [[&loser, &winner], [&winner, &loser]] {
-                let table = Table::restore(100_000, order.map(Clone::clone).into());
+                let table = restore_table(100_000, order.map(Clone::clone).into());
                 assert_eq!(table.list_vehicles()[0].node_id, 2, "{order:?}");
             }
         }
@@ -458,7 +478,7 @@ mod tests {
             }
         });
         assert_eq!(
-            Table::restore(100_000, vehicles.into()).list_vehicles()[0].state,
+            restore_table(100_000, vehicles.into()).list_vehicles()[0].state,
             Offline
         );
     }
@@ -472,7 +492,7 @@ mod tests {
                 ..create_status(1, Late, Some(50), 50)
             };
             let [mut table, mut peer_table] =
-                [late.clone(), late].map(|status| Table::restore(100_000, vec![status]));
+                [late.clone(), late].map(|status| restore_table(100_000, vec![status]));
             for (packet_s, expected) in [(65, Unknown), (170, Unknown), (171, Healthy)] {
                 table.merge_status(create_status(node_id, Healthy, None, packet_s));
                 let status = VehicleStatus::clone(&table.list_vehicles()[0]);
@@ -503,7 +523,7 @@ mod tests {
             (Offline, true, Offline),
         ] {
             let (status, now_ms) = (create_status(1, stored, None, 100), 30 * 86_400_000);
-            let mut table = Table::restore(now_ms, vec![status]);
+            let mut table = restore_table(now_ms, vec![status]);
             table.remove_expired(now_ms);
             let status = &table.list_vehicles()[0];
             let nodes = [(1, true), (2, is_complete)].map(create_node);

@@ -1,4 +1,4 @@
-//! A power loss directly after `trenza store`.
+//! A power loss directly after `trenza store` or `trenza fleet forget`.
 
 use std::fs;
 use std::process::Command;
@@ -46,4 +46,30 @@ fn a_copy_whose_sync_fails_is_not_adopted() {
     assert_failure(&mut adopt, "copy them again");
     let mut send = create_send_command(&testbed, "second", b"1");
     assert_failure(&mut send, "it is a copy");
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn fleet_forget_succeeds_only_once_it_survives_a_power_loss() {
+    for can_save in [false, true] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let state = Mount::create(&testbed.gateways[0].state_directory());
+        testbed.start().unwrap();
+        wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "healthy");
+        testbed.agents[0].kill();
+        wait_for_status(&testbed.gateways[0], "/vehicles/0/state", "stalled");
+        let mut forget = Command::new(PROGRAM);
+        forget.args(["fleet", "forget", "ambulance-001", "--config"]);
+        forget.arg(testbed.gateways[0].config_path());
+        if !can_save {
+            fs::create_dir(state.directory.join("forgotten.new")).unwrap();
+            assert_failure(&mut forget, "may return at a restart");
+            continue;
+        }
+        run_successfully(&mut forget);
+        testbed.gateways[0].kill();
+        let state = state.cut_power();
+        let content = fs::read_to_string(state.directory.join("forgotten.json"));
+        assert!(content.unwrap().contains("ambulance-001"));
+    }
 }
