@@ -69,6 +69,15 @@ impl PowerCycleId {
         })
     }
 
+    /// Whether the disk is known to have been mounted again within the boot of `earlier`.
+    pub fn is_remount_of(&self, earlier: &Self) -> bool {
+        let differs =
+            |left: Option<u64>, right| left.zip(right).is_some_and(|(left, right)| left != right);
+        self.boot_id == earlier.boot_id
+            && (differs(self.disk_sequence, earlier.disk_sequence)
+                || differs(self.mount_sequence, earlier.mount_sequence))
+    }
+
     pub fn to_tag(&self) -> CycleTag {
         let json = serde_json::to_vec(self).expect("the ID has only strings and integers");
         let hash = digest(&SHA256, &json);

@@ -215,7 +215,9 @@ impl Retention {
         /// The unit of `st_blocks`.
         const BLOCK_LENGTH: u64 = 512;
         let block_count = metadata.map_or(0, Metadata::blocks);
-        let may_be_mapped = self.spool.hides_mappings()
+        // A retention of 0 forbids any saved file on the vehicle.
+        let may_be_mapped = !self.duration.is_zero()
+            && self.spool.hides_mappings()
             && metadata.is_none_or(|metadata| has_hidden_mappings(metadata.uid()));
         let duration = if may_be_mapped {
             UNLIMITED_DURATION

@@ -22,7 +22,7 @@ mod summary;
 mod tests;
 mod unverified;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -32,7 +32,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::syncfs;
 use tracing::warn;
 
-use self::checksums::{Checksum, MAX_INLINE_SIZE};
+use self::checksums::{Checksum, MAX_INLINE_SIZE, PendingChecksum};
 pub use self::checksums::{process_pending_checksums, verify_checksum};
 use self::log_file::{LOG_NAME, Line, LogFile, TEMPORARY_LOG_NAME, read_log};
 pub use self::records::Integrity;
@@ -59,8 +59,8 @@ pub struct SyncLog {
     cycle_id: PowerCycleId,
     /// Boxed, so that the growth of the table copies little.
     complete_files: HashMap<String, Box<LoggedFile>>,
-    /// The names of the files that [`process_pending_checksums`] has yet to read.
-    pending_checksums: HashSet<String>,
+    /// The files that [`process_pending_checksums`] has yet to read.
+    pending_checksums: BTreeSet<PendingChecksum>,
     unverified_versions: UnverifiedVersions,
     marks: Marks,
     has_unlogged_marks: bool,
@@ -100,7 +100,12 @@ impl SyncLog {
             }
         };
         let mut content = content.unwrap_or_default();
-        (content.complete_files).retain(|_, record| has_all_marks || !record.awaits_checksum);
+        // Without a checksum, nothing shows an overwrite. Releases before 0.5 wrote none, and their records
+        // outlast a reboot, which ends most upgrades, but not the loss of the disk alone.
+        let is_remount = (content.cycle_id.as_ref()).is_some_and(|id| cycle_id.is_remount_of(id));
+        (content.complete_files).retain(|_, record| {
+            has_all_marks || record.checksum.is_some() || !(record.awaits_checksum || is_remount)
+        });
         let mut unverified_versions = UnverifiedVersions::default();
         for record in content.complete_files.values_mut() {
             if let Some(checksum) = &mut record.checksum {
@@ -112,7 +117,7 @@ impl SyncLog {
         }
         let withdrawn_files = select_removed_files(content.withdrawn_files, &directory)?;
         let (mut complete_files, mut marks) = (HashMap::new(), Marks::default());
-        let (mut pending_checksums, mut checked_names) = (HashSet::new(), HashSet::new());
+        let (mut pending_checksums, mut checked_names) = (BTreeSet::new(), HashSet::new());
         for (name, state) in list_all_files(&directory)? {
             let file = FileRecord::new(name, state);
             let record = content.complete_files.get(&file.name);
@@ -120,14 +125,14 @@ impl SyncLog {
                 Some(state) => {
                     let checksum = record.and_then(|record| record.checksum);
                     let awaits_checksum = record.is_some_and(|record| record.awaits_checksum);
-                    if checksum.is_none_or(|checksum| !checksum.is_verified) {
-                        pending_checksums.insert(file.name.clone());
-                    }
                     let logged_file = LoggedFile {
                         state,
                         checksum,
                         awaits_checksum,
                     };
+                    if checksum.is_none_or(|checksum| !checksum.is_verified) {
+                        pending_checksums.insert(PendingChecksum::new(&file.name, &logged_file));
+                    }
                     complete_files.insert(file.name, Box::new(logged_file));
                 }
                 None if content.marks.matches(&file) => marks.insert(file),
@@ -273,7 +278,8 @@ impl SyncLog {
         self.flush()?;
         let count = self.failed_sync_count;
         let log = Mutex::new(self);
-        process_pending_checksums(&log);
+        // A shutdown has no time to read a whole backlog again, and the agent compares it anyway.
+        process_pending_checksums(&log, false);
         log.lock().unwrap().flush()?;
         ensure!(
             count == 0,
@@ -356,15 +362,16 @@ impl SyncLog {
             } else if new_state == Some(state) && source.ensure_finished().is_ok() {
                 let is_small = state.fingerprint.size <= MAX_INLINE_SIZE;
                 let checksum = is_small.then(|| Checksum::compute(&source).ok()).flatten();
-                if checksum.is_none() {
-                    self.pending_checksums.insert(name.clone());
-                }
                 let awaits_checksum = checksum.is_none();
                 let file = Box::new(LoggedFile {
                     state,
                     checksum,
                     awaits_checksum,
                 });
+                if awaits_checksum {
+                    self.pending_checksums
+                        .insert(PendingChecksum::new(&name, &file));
+                }
                 lines.push((
                     FileRecord::from_logged_file(&name, &file),
                     Integrity::Complete,

@@ -81,7 +81,7 @@ impl Uploader {
         // The first scan reports an error.
         let _ = sync_log.flush();
         restore_removed_files(&directory)?;
-        if directory.hides_mappings() {
+        if directory.hides_mappings() && !settings.retention_duration.is_zero() {
             warn!(
                 "spool_directory is on an overlay whose upperdir is out of reach, so saved files \
                  stay until space is short if their owner's /proc/<pid>/maps are unreadable"
@@ -173,7 +173,7 @@ impl Uploader {
     async fn run_checksum_loop(self: Arc<Self>) {
         loop {
             let log = Arc::clone(&self.sync_log);
-            let _ = spawn_blocking(move || process_pending_checksums(&log)).await;
+            let _ = spawn_blocking(move || process_pending_checksums(&log, true)).await;
             // A power loss before its checksum marks a large file.
             let _ = tokio::time::timeout(SCAN_INTERVAL, self.new_records.notified()).await;
         }

@@ -689,10 +689,11 @@ fn a_mapping_is_seen_if_the_upper_layer_is_out_of_reach() {
 #[ignore = "needs root and a loop device"]
 fn a_mapping_that_the_agent_cannot_see_outlasts_the_retention() {
     let (mut testbed, mounts) = create_overlay_testbed();
-    set_retention(&mut testbed, 0);
+    set_retention(&mut testbed, 1);
     start_unprivileged_agent(&mut testbed);
     let spool = &mounts[0].directory;
     write_through_mapping(spool, 0, write_content, false, || {
+        std::thread::sleep(std::time::Duration::from_secs(4));
         let is_kept = (list_retained_files(spool)
             .into_iter()
             .chain([spool.join("mapped")]))
@@ -700,4 +701,16 @@ fn a_mapping_that_the_agent_cannot_see_outlasts_the_retention() {
         assert!(is_kept, "the mapped file is deleted");
     });
     wait_until("the last version", || count_saved_files(&testbed, "x") == 1);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_retention_of_zero_applies_although_mappings_are_hidden() {
+    let (mut testbed, mounts) = create_overlay_testbed();
+    set_retention(&mut testbed, 0);
+    start_unprivileged_agent(&mut testbed);
+    assert_spool_works(&testbed, &mounts[0].directory);
+    wait_until("the deletion", || {
+        list_retained_files(&mounts[0].directory).is_empty()
+    });
 }

@@ -1,5 +1,7 @@
 //! A spool whose disk is mounted late, full, damaged, frozen or of an unusual type.
 
+mod checksums;
+
 use std::fs;
 use std::io::Write;
 use std::path::Path;

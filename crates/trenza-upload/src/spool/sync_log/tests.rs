@@ -258,7 +258,7 @@ fn overwrite_logged_file(size: u64, first_byte: u8) -> Fixture {
     fs::write(fixture.join("file"), vec![0; size as usize]).unwrap();
     assert!(!is_marked(&mut log, "file"));
     let log = Mutex::new(log);
-    process_pending_checksums(&log);
+    process_pending_checksums(&log, true);
     overwrite_before_power_loss(&fixture, first_byte);
     fixture
 }
@@ -272,6 +272,14 @@ fn overwrite_before_power_loss(fixture: &Fixture, first_byte: u8) {
     file.write_all(&[first_byte]).unwrap();
     file.set_modified(time).unwrap();
     fixture.simulate_reboot();
+}
+
+#[test]
+fn sync_spool_leaves_the_comparison_of_a_backlog_to_the_agent() {
+    let fixture = overwrite_logged_file(MAX_INLINE_SIZE + 1, 0);
+    let log = Mutex::new(fixture.open_log());
+    process_pending_checksums(&log, false);
+    assert_eq!(log.lock().unwrap().pending_checksums.len(), 1);
 }
 
 #[test]
