@@ -136,8 +136,56 @@ fn each_unit_can_write_to_its_configured_directories() {
             let drop_in = generate_drop_in("-Urm", role, &script);
             let count = drop_in.matches("ReadWritePaths=\"-/opt/").count();
             assert_eq!(count, expected_count, "{drop_in}");
-            assert!(!drop_in.contains("/var/lib"), "{drop_in}");
+            assert!(!drop_in.contains("-/var/lib"), "{drop_in}");
         }
+    }
+}
+
+#[test]
+fn a_unit_does_not_depend_on_its_state_disk_or_on_a_path_that_fails() {
+    let script = "echo '/dev/sdb /var/lib/trenza-agent xfs nofail' > /etc/fstab";
+    for role in ["agent", "spool"] {
+        let drop_in = generate_drop_in("-Urm", role, script);
+        let expected = "\nStateDirectory=\nReadWritePaths=\"-/var/lib/trenza-agent\"\n";
+        assert!(drop_in.contains(expected), "{drop_in}");
+        assert!(!generate_drop_in("-Urm", role, "true").contains("StateDirectory"));
+    }
+    // Like a disk that has failed, this gives another error than ENOENT.
+    let script =
+        r#"touch file; echo 'spool_directory = "/var/file/spool"' > /etc/trenza/agent.toml"#;
+    let drop_in = generate_drop_in("-Urm", "agent", script);
+    assert!(!drop_in.contains("/var/file"), "{drop_in}");
+}
+
+#[test]
+fn a_spool_in_a_temporary_directory_is_not_hidden() {
+    for (path, is_shared) in [("/var/tmp/spool", true), ("/var/spool/tmp", false)] {
+        let script = format!("echo 'spool_directory = {path:?}' > /etc/trenza/agent.toml");
+        let drop_in = generate_drop_in("-Urm", "agent", &script);
+        assert_eq!(drop_in.contains("PrivateTmp=no"), is_shared, "{drop_in}");
+    }
+}
+
+/// At boot, the generator runs before the mounts.
+#[test]
+fn a_start_reloads_the_units_if_the_generator_has_missed_a_mount_or_a_tunnel() {
+    for (change, expected_output) in [
+        ("true", ""),
+        ("mount -t tmpfs tmpfs /var/card", "daemon-reload"),
+        ("echo [tunnel] >> /etc/trenza/agent.toml", "daemon-reload"),
+    ] {
+        let script = format!(
+            r#"for path in /etc /run /var; do mount -t tmpfs tmpfs $path; done
+            mkdir /etc/trenza /var/card; ln -s /bin/echo /var/systemctl
+            echo 'spool_directory = "/var/card/spool"' > /etc/trenza/agent.toml
+            "$0" /run/systemd/generator; cd /run/systemd/generator
+            grep -q 'Wants=trenza-connector-block' trenza-connector.service.d/*
+            {change}; PATH=/var:$PATH "$0" --prepare agent"#
+        );
+        let mut command = Command::new("unshare");
+        command.args(["-Urm", "sh", "-ec", &script]);
+        command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator"));
+        assert_eq!(run_successfully(&mut command).trim(), expected_output);
     }
 }
 
