@@ -13,7 +13,7 @@ left unfinished looked complete, some complete ones looked unfinished for an hou
 | Recreate a deleted ID file in the pinned directory | An emptied store equals one into which `tar` has begun to write, which is the lost-file case. It now needs a command |
 | Compare epochs alone between nodes | Two nodes with local stores of their own, as in the packaged configuration, would be rivals at the upgrade. Only stores with a common ancestor conflict, and the markers of earlier releases count as ancestors |
 | Generations as empty directories, as before | A consumer's `find -empty -delete` removes them, which had needed rules on timestamps. They are files now, overwritten in place |
-| A generation only at each start and mount | A clone taken weeks ago under a running gateway passes. One now also follows a receipt within 10 s |
+| A generation only at each start and mount | A clone taken weeks ago under a running gateway passes. One now [precedes each receipt](snapshot-within-ten-seconds-of-a-receipt.md) |
 | Drop the check of `/etc/fstab` | A node without state or peers would use an original below its absent disk. The check stays, but follows `mountinfo` by path: without a mount ID from `statx`, every directory had counted as mounted |
 
 **A wrong guess.** At first a node announced only what it had pinned, and pinned only after its own query. When two nodes started together, the one on the original got an empty answer and gave a receipt,

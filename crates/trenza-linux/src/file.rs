@@ -57,6 +57,39 @@ pub fn read_btrfs_uuid(directory: &File) -> Option<[u8; 16]> {
     info[FSID_RANGE].try_into().ok()
 }
 
+/// Returns the type and the bytes of the handle of name_to_handle_at(2). Unlike an inode number, it
+/// includes a generation, and so is not reused.
+pub fn read_file_handle(file: &File) -> io::Result<(i32, Vec<u8>)> {
+    /// `struct file_handle`, with `MAX_HANDLE_SZ` bytes.
+    #[repr(C)]
+    struct FileHandle {
+        length: u32,
+        kind: i32,
+        bytes: [u8; 128],
+    }
+    let (mut handle, mut mount_id) = (
+        FileHandle {
+            length: 128,
+            kind: 0,
+            bytes: [0; _],
+        },
+        0i32,
+    );
+    // SAFETY: the descriptor is open, the path ends with NUL, and `length` is the size of `bytes`.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_name_to_handle_at,
+            file.as_raw_fd(),
+            c"".as_ptr(),
+            &raw mut handle,
+            &raw mut mount_id,
+            libc::AT_EMPTY_PATH,
+        )
+    };
+    nix::errno::Errno::result(result)?;
+    Ok((handle.kind, handle.bytes[..handle.length as usize].into()))
+}
+
 /// Fails with the name of the first call for listings, syncs or leases that the kernel or a seccomp
 /// filter denies. It accesses no disk.
 pub fn probe_file_calls() -> Result<(), (&'static str, io::Error)> {

@@ -59,6 +59,11 @@ pub enum SaveError {
     Store(anyhow::Error),
 }
 
+/// A failure in the store that concerns only the name of one file or vehicle.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NameConflict(pub String);
+
 impl SaveError {
     /// Returns the reply for the sender, and the error's whole chain for the log.
     pub fn into_reply(self) -> (Reply, String) {

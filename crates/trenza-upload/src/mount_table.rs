@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 
 pub const FSTAB_PATH: &str = "/etc/fstab";
+pub const MOUNT_TABLE_PATH: &str = "/proc/self/mountinfo";
 /// From linux/stat.h.
 pub const STATX_MNT_ID_UNIQUE: u32 = 0x4000;
 
@@ -29,7 +30,7 @@ pub struct MountTable(Vec<Mount>);
 
 impl MountTable {
     pub fn read() -> io::Result<Self> {
-        let content = fs_err::read("/proc/self/mountinfo")?;
+        let content = fs_err::read(MOUNT_TABLE_PATH)?;
         Ok(Self(
             split_lines(&content).filter_map(parse_mount).collect(),
         ))

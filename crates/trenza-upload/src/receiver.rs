@@ -45,7 +45,8 @@ impl UploadReceiver {
         state_directory: &Path,
         claims: &Arc<StoreClaims>,
     ) -> Self {
-        record_state_origin(state_directory);
+        let has_directory = matches!(location, Some(StoreLocation::Directory(_)));
+        record_state_origin(state_directory, has_directory);
         let store = location.map(|location| {
             Store::open(location, state_directory, claims)
                 .map_err(|error| format!("upload_store is unusable: {error:#}"))
@@ -59,16 +60,12 @@ impl UploadReceiver {
         }
     }
 
-    /// Call it after the last receipt.
-    pub async fn flush_store(&self) {
-        if let Some(Ok(store)) = &self.store {
-            store.flush_generation().await;
-        }
-    }
+    /// Each receipt has its own generation, so a stop has nothing left to write.
+    pub async fn flush_store(&self) {}
 
     /// `nodes` includes this one.
     pub fn get_status(&self, nodes: &[NodeStatus]) -> UploadStatus {
-        let answered_count = nodes.iter().filter_map(|node| node.data_age_s).count();
+        let answered_count = nodes.iter().filter(|node| node.answering).count();
         let has_directory = matches!(&self.store, Some(Ok(store)) if store.is_directory());
         let store_error = self.store.as_ref().and_then(|store| match store {
             Ok(store) => store.get_error(),

@@ -3,7 +3,9 @@
 
 mod claim;
 mod directory;
+mod health;
 mod heartbeat;
+mod instance;
 mod location;
 mod runtime;
 mod s3;
@@ -12,16 +14,13 @@ mod tests;
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow};
 use sha2::{Digest, Sha256};
 use tokio::sync::Semaphore;
-use tokio::task::AbortHandle;
 use trenza_linux::descriptors::compute_reserve;
-use trenza_linux::isolation::forward_wakes;
 use trenza_wire::backoff::Backoff;
 
 pub use self::claim::{StoreClaim, StoreClaims, StoreId};
@@ -29,14 +28,14 @@ use self::directory::DirectoryStore;
 pub use self::directory::state_origin::record_state_origin;
 pub use self::directory::{Adoption, parse_id_file};
 use self::heartbeat::Heartbeat;
+use self::instance::{Instance, spawn_monitor};
 pub use self::location::StoreLocation;
-use self::runtime::{StoreRuntime, THREAD_COUNT};
 use self::s3::S3Store;
 use super::name::insert_name_tag;
 use super::sender_check::SenderCheck;
 use super::transfer::Transfer;
 use super::{Manifest, PART_LENGTH};
-use crate::error::SaveError;
+use crate::error::{NameConflict, SaveError};
 
 /// Holds unfinished uploads. Change the version if an earlier release would misread them.
 const WORK_PREFIX: &str = ".trenza/v1";
@@ -58,13 +57,8 @@ enum Backend {
     S3(Box<S3Store>),
 }
 
-pub struct Store {
-    backend: Arc<Backend>,
-    runtime: StoreRuntime,
-    io_count: Arc<AtomicU64>,
-    /// Attempts that have timed out, and may still block a thread or wait for one.
-    stalled_attempts: Arc<Mutex<Vec<AbortHandle>>>,
-}
+/// The monitor's thread replaces an instance whose threads are blocked in a former mount.
+pub struct Store(Arc<Mutex<Arc<Instance>>>);
 
 impl Store {
     /// Fails only as [`ensure_store_support`] does, and not for the state of the store.
@@ -73,7 +67,7 @@ impl Store {
         state_directory: &Path,
         claims: &Arc<StoreClaims>,
     ) -> Result<Self> {
-        let backend = Arc::new(match location {
+        let backend = match location {
             StoreLocation::Directory(root) => {
                 directory::ensure_system_calls()?;
                 let store = DirectoryStore::new(root, state_directory, Arc::clone(claims));
@@ -82,60 +76,34 @@ impl Store {
             StoreLocation::S3 { bucket, prefix } => {
                 Backend::S3(Box::new(S3Store::open(bucket, prefix)?))
             }
-        });
-        let is_first_start = claims.list_own_claims().is_empty();
-        let runtime = match *backend {
-            Backend::Directory(_) => StoreRuntime::start_isolated()?,
-            Backend::S3(_) => StoreRuntime::start_with_io()?,
         };
-        let (check_sender, check_receiver) = mpsc::channel();
-        let expiring_backend = Arc::clone(&backend);
-        runtime.spawn(async move {
-            if let Backend::Directory(directory) = &*expiring_backend {
-                directory.prepare_root();
-                let _ = check_sender.send(());
-                directory.run_maintenance().await;
-            }
-        });
-        if is_first_start {
-            let _ = check_receiver.recv_timeout(CREATION_TIMEOUT);
-        }
-        Ok(Self {
-            backend,
-            runtime,
-            io_count: Arc::default(),
-            stalled_attempts: Arc::default(),
-        })
+        let is_first_start = claims.list_own_claims().is_empty();
+        let timeout = if is_first_start {
+            CREATION_TIMEOUT
+        } else {
+            Duration::ZERO
+        };
+        let instance = Arc::new(Mutex::new(Arc::new(Instance::start(backend, timeout)?)));
+        spawn_monitor(Arc::downgrade(&instance))?;
+        Ok(Self(instance))
     }
 
-    /// Why a directory store refuses uploads. Does not block.
+    fn get_instance(&self) -> Arc<Instance> {
+        Arc::clone(&self.0.lock().unwrap())
+    }
+
+    /// Why the store refuses uploads. Does not block.
     pub fn get_error(&self) -> Option<String> {
-        match &*self.backend {
-            Backend::Directory(directory) => directory.get_error(),
-            Backend::S3(_) => None,
-        }
+        self.get_instance().get_error()
     }
 
     pub fn is_directory(&self) -> bool {
-        matches!(*self.backend, Backend::Directory(_))
-    }
-
-    /// Makes a snapshot from before the latest receipt invalid, as a process must before it exits.
-    pub async fn flush_generation(&self) {
-        /// A store that blocks delays the exit by this long.
-        const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
-        let backend = Arc::clone(&self.backend);
-        let task = self.runtime.spawn(async move {
-            if let Backend::Directory(directory) = &*backend {
-                directory.flush_generation();
-            }
-        });
-        let _ = tokio::time::timeout(FLUSH_TIMEOUT, forward_wakes(task)).await;
+        matches!(*self.get_instance().backend, Backend::Directory(_))
     }
 
     /// Whether uploads wait for the store in bursts, which would make their receive windows grow.
     pub fn reads_in_bursts(&self) -> bool {
-        matches!(*self.backend, Backend::S3(_))
+        !self.is_directory()
     }
 
     /// Starts an attempt on the store's threads. Its result is the file's name in the store, or an
@@ -148,38 +116,7 @@ impl Store {
         transfer: Transfer,
         sender_check: SenderCheck,
     ) -> Result<impl Future<Output = Result<String, SaveError>> + use<>> {
-        // Each would hold its buffers for as long as the store blocks.
-        let mut attempts = self.stalled_attempts.lock().unwrap();
-        attempts.retain(|attempt| !attempt.is_finished());
-        ensure!(
-            attempts.len() < THREAD_COUNT,
-            "upload_store does not answer"
-        );
-        let upload = Arc::new(Upload {
-            vehicle: vehicle.to_owned(),
-            manifest: manifest.clone(),
-            heartbeat: Heartbeat::new(Arc::clone(&self.io_count)),
-            sender_check,
-        });
-        let (backend, saved_upload) = (Arc::clone(&self.backend), Arc::clone(&upload));
-        let mut task = self.runtime.spawn(async move {
-            let save = backend.save_file(&saved_upload, transfer);
-            SENDER_CHECK
-                .scope(saved_upload.sender_check.clone(), save)
-                .await
-        });
-        let stalled_attempts = Arc::clone(&self.stalled_attempts);
-        Ok(async move {
-            tokio::select! {
-                            biased;
-                            result = forward_wakes(&mut task) => result?,
-                            error = upload.heartbeat.wait_for_stall() => {
-                                task.abort();
-                                stalled_attempts.lock().unwrap().push(task.abort_handle());
-            Err(error.into())
-                            }
-                        }
-        })
+        (self.get_instance()).spawn_attempt(vehicle, manifest, transfer, sender_check)
     }
 }
 
@@ -201,6 +138,18 @@ fn create_small_file_slots() -> Semaphore {
 }
 
 impl Backend {
+    fn get_directory(&self) -> Option<&DirectoryStore> {
+        match self {
+            Self::Directory(directory) => Some(directory),
+            Self::S3(_) => None,
+        }
+    }
+
+    /// Why a directory is not the store, or cannot be opened.
+    fn get_error(&self) -> Option<String> {
+        self.get_directory()?.get_error()
+    }
+
     async fn save_file(
         &self,
         upload: &Upload,
@@ -336,7 +285,11 @@ impl Upload {
             )
             .into());
         }
-        Err(anyhow!("other files have the names {:?}", self.list_names()).into())
+        Err(anyhow!(NameConflict(format!(
+            "other files have the names {:?}",
+            self.list_names()
+        )))
+        .into())
     }
 }
 

@@ -5,6 +5,7 @@ mod adoption;
 mod checkpoint;
 pub mod cleanup;
 mod direct_io;
+mod file_handle;
 mod generation;
 mod hidden_store;
 mod id_file;
@@ -13,6 +14,7 @@ mod partial_file;
 mod platform;
 mod publication;
 mod record;
+mod replacement;
 mod root;
 mod root_directory;
 mod share;
@@ -25,7 +27,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, anyhow};
+use anyhow::Result;
 use object_store::PutPayload;
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 use tempfile::NamedTempFile;
@@ -38,10 +40,12 @@ pub use self::id_file::parse_id_file;
 use self::partial_file::{PartialFile, classify_error, classify_read_error};
 pub use self::platform::ensure_system_calls;
 use self::publication::Publisher;
+pub use self::replacement::ReplacementSearch;
 use self::root::StoreRoot;
 use self::root_directory::RootDirectory;
 use self::share::Shares;
-use self::space::SpaceManager;
+use self::space::{SpaceManager, describe_unwritable, is_low_on_space};
+use super::health::Health;
 use super::{
     KeyContent, StoreClaims, Upload, WORK_PREFIX, create_small_file_slots, format_part_name,
 };
@@ -76,8 +80,20 @@ pub struct DirectoryStore {
 impl DirectoryStore {
     /// Does not access `path`.
     pub fn new(path: &Path, state_directory: &Path, claims: Arc<StoreClaims>) -> Self {
+        Self::with_root(
+            StoreRoot::new(path, state_directory, Arc::clone(&claims)),
+            claims,
+        )
+    }
+
+    /// Returns a store that shares no lock with this one, which gives no receipt from now on.
+    pub fn create_successor(&self) -> Self {
+        Self::with_root(self.root.create_successor(), Arc::clone(&self.claims))
+    }
+
+    fn with_root(root: StoreRoot, claims: Arc<StoreClaims>) -> Self {
         Self {
-            root: StoreRoot::new(path, state_directory, Arc::clone(&claims)),
+            root,
             claims,
             space: SpaceManager::default(),
             shares: Shares::default(),
@@ -91,22 +107,30 @@ impl DirectoryStore {
         self.root.get_error()
     }
 
-    /// Creates a new store. [`Self::run_maintenance`] logs a failure if it lasts.
+    /// Creates a new store.
     pub fn prepare_root(&self) {
         let _ = self.root.open();
     }
 
-    pub fn flush_generation(&self) {
-        self.root.flush_generation();
+    pub async fn run_maintenance(&self, health: &Health) {
+        self.claims.wait_for_first_query().await;
+        let watch_path = self.root.watch_path(|| self.probe_store(health));
+        tokio::join!(self.run_expiry_loop(), watch_path);
     }
 
-    pub async fn run_maintenance(&self) {
-        self.claims.wait_for_first_query().await;
-        tokio::join!(
-            self.run_expiry_loop(),
-            self.root.watch_path(),
-            self.root.run_generation_loop()
-        );
+    /// It writes only after an upload has failed, because a write to a frozen store outlasts SIGKILL.
+    fn probe_store(&self, health: &Health) {
+        let path = self.root.path();
+        let statistics = rustix::fs::statvfs(path).ok();
+        health.set_low_on_space(statistics.as_ref().is_some_and(is_low_on_space));
+        let error = self.root.get_error().or_else(|| {
+            let reason = describe_unwritable(statistics.as_ref()?)?;
+            Some(format!("upload_store {} {reason}", path.display()))
+        });
+        health.record_probe(error);
+        if health.needs_write_probe() {
+            health.record_write_probe(self.root.write_generation().is_ok());
+        }
     }
 
     async fn run_expiry_loop(&self) {
@@ -117,7 +141,7 @@ impl DirectoryStore {
             }
             tokio::time::sleep(EXPIRY_INTERVAL).await;
             // This renews the age of the generation's file too.
-            self.root.request_generation();
+            let _ = self.root.write_generation();
         }
     }
 
@@ -237,7 +261,7 @@ impl DirectoryStore {
         for name in upload.list_names() {
             let path = root.join(upload.build_key(&name));
             if directory.confirm_file(&path, &on_read).await? == KeyContent::Same {
-                return self.verify_root(&root).map(|()| Some(name));
+                return self.root.commit_receipt(&root).await.map(|()| Some(name));
             }
         }
         Ok(None)
@@ -260,19 +284,9 @@ impl DirectoryStore {
                 .await
         };
         let name = upload.publish(link).await?;
-        self.verify_root(root)?;
+        self.root.commit_receipt(root).await?;
         self.space.record_activity();
         Ok(name)
-    }
-
-    /// Needed before every receipt: the store may be gone by now, or be a copy without the file.
-    fn verify_root(&self, root: &RootDirectory) -> Result<(), SaveError> {
-        let current_root = self.root.open()?;
-        if !current_root.is_same_instance(root) {
-            return Err(anyhow!("upload_store was replaced during the upload").into());
-        }
-        self.root.request_generation();
-        Ok(self.root.ensure_pinned(&current_root)?)
     }
 
     fn delete_work_directory(&self, upload: &Upload) -> Result<()> {

@@ -10,8 +10,8 @@ use anyhow::{Error, anyhow};
 use tokio::time::sleep;
 
 /// The timeouts count these intervals, so that a pause of the whole process counts as one.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
-const STALL_TIMEOUT_S: u32 = 30;
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+pub const STALL_TIMEOUT_S: u32 = 30;
 /// Applies while other attempts read or write, so that an overloaded store does not count as failed.
 const BUSY_STALL_TIMEOUT_S: u32 = 300;
 /// The reads of a younger attempt show no overload, and a frozen file system answers them too.

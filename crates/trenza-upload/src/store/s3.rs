@@ -17,14 +17,15 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
-    Error, MultipartId, ObjectStore, ObjectStoreExt, PutMode, PutPayload, PutResult,
+    Error, MultipartId, ObjectStore, ObjectStoreExt, PutMode, PutPayload, PutResult, RetryConfig,
 };
 use sha2::{Digest, Sha256};
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit, mpsc, watch};
 use tracing::warn;
 
 use self::connector::{ConditionalConnector, EncryptedWrite, LinkConnector};
-use super::{KeyContent, Upload, create_small_file_slots, format_part_name};
+use super::health::Health;
+use super::{KeyContent, Upload, WORK_PREFIX, create_small_file_slots, format_part_name};
 use crate::error::SaveError;
 use crate::transfer::Transfer;
 use crate::{MAX_FILE_SIZE, PART_LENGTH};
@@ -44,6 +45,8 @@ const NODE_SEGMENT_COUNT: usize = 16;
 const COMPARISON_PART_COUNT: usize = 8;
 /// After this time without a response, a node tests whether S3 answers.
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// The delay between two measurements of the store's availability, and the timeout of each.
+const HEALTH_INTERVAL: Duration = Duration::from_secs(10);
 /// Beyond this count, a node aborts the oldest abandoned assembly.
 const MAX_ABANDONED_ASSEMBLY_COUNT: usize = 64;
 
@@ -59,6 +62,8 @@ pub struct S3Store {
     pub objects: PrefixStore<AmazonS3>,
     /// For CompleteMultipartUpload only, which object_store itself sends without a condition.
     conditional_objects: PrefixStore<AmazonS3>,
+    /// Repeats a request only once, so that a probe soon has the reason of a failure.
+    probe_objects: PrefixStore<AmazonS3>,
     extra_part_slots: Semaphore,
     segment_slots: Semaphore,
     small_file_slots: Semaphore,
@@ -82,10 +87,16 @@ impl S3Store {
             LinkConnector::default(),
         );
         let client = builder.clone().with_http_connector(link.clone()).build()?;
+        let retry_config = RetryConfig {
+            max_retries: 1,
+            ..RetryConfig::default()
+        };
+        let probe_client = builder.clone().with_retry(retry_config).build()?;
         let conditional_client = builder.with_http_connector(ConditionalConnector).build()?;
         Ok(Self {
             objects: PrefixStore::new(client, prefix.clone()),
             conditional_objects: PrefixStore::new(conditional_client, prefix.clone()),
+            probe_objects: PrefixStore::new(probe_client, prefix.clone()),
             extra_part_slots: Semaphore::new(EXTRA_PART_COUNT),
             segment_slots: Semaphore::new(NODE_SEGMENT_COUNT),
             small_file_slots: create_small_file_slots(),
@@ -93,6 +104,32 @@ impl S3Store {
             probe_lock: Mutex::default(),
             abandoned_assemblies: Default::default(),
         })
+    }
+
+    /// Lists an unused prefix, as each large upload lists its own. It writes only after an upload has failed.
+    pub async fn run_health_probes(&self, health: &Health) {
+        // No vehicle's name begins with a dot.
+        let path = Path::from(format!("{WORK_PREFIX}/.probe"));
+        loop {
+            // Without a slot, the uploads that hold them show the state.
+            if let Ok(_slot) = self.small_file_slots.try_acquire() {
+                let listing = self.probe_objects.list_with_delimiter(Some(&path));
+                let error = match tokio::time::timeout(HEALTH_INTERVAL, listing).await {
+                    Ok(result) => result.err().map(|error| format!("{:#}", anyhow!(error))),
+                    Err(_) if self.link.has_response_within(HEALTH_INTERVAL) => None,
+                    Err(_) => Some(format!("S3 has not answered for {HEALTH_INTERVAL:?}")),
+                };
+                health.record_probe(
+                    error.map(|error| format!("upload_store is unavailable: {error}")),
+                );
+                if health.needs_write_probe() {
+                    let write = self.probe_objects.put(&path, PutPayload::new());
+                    let result = tokio::time::timeout(HEALTH_INTERVAL, write).await;
+                    health.record_write_probe(matches!(result, Ok(Ok(_))));
+                }
+            }
+            tokio::time::sleep(HEALTH_INTERVAL).await;
+        }
     }
 
     /// Awaits `task`, which counts as progressing while S3 answers any request of this node. Its own

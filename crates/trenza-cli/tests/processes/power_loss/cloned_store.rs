@@ -1,5 +1,7 @@
 //! A store's disk is cloned by blocks while the gateway cannot write a generation.
 
+use std::os::unix::fs::MetadataExt;
+
 use trenza_testbed::Testbed;
 
 use super::Mount;
@@ -120,4 +122,60 @@ fn an_original_that_was_emptied_after_the_move_is_refused() {
         find original -mindepth 1 -delete; umount original";
     run_script(testbed.directory(), script);
     assert_original_refused(&mut testbed);
+}
+
+/// Inodes of 128 bytes have no birth time, and a restore gets the numbers of the deleted files.
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_copy_with_the_same_inode_numbers_is_refused_without_birth_times() {
+    // Release 0.5 wrote no handle into the ID file, and a new node has no record.
+    for script in [
+        r#"sed -i 's/,"handle":{[^}]*}//' backup/.trenza/store.json"#,
+        "rm */upload-store",
+    ] {
+        let (mut testbed, [_store, _state]) = create_disk_testbed();
+        let format_disk = |name| {
+            format!("truncate -s 64M {name}; mkfs.ext4 -q -I 128 {name}; mount {name} uploads")
+        };
+        let script_start = format!("umount uploads; {}", format_disk("old"));
+        run_script(testbed.directory(), &script_start);
+        run_store_command(&testbed.gateways[0], "init");
+        testbed.start().unwrap();
+        assert!(gives_receipt(&testbed, "first"));
+        run_script(
+            testbed.directory(),
+            &format!("cp -a uploads backup; {script}"),
+        );
+        let id_path = testbed.directory().join("uploads/.trenza/store.json");
+        let inode = id_path.metadata().unwrap().ino();
+        let restore = "mkdir uploads/.trenza; cp backup/.trenza/store.json uploads/.trenza
+            cp -a backup/.trenza/generations uploads/.trenza";
+        replace_disk(&mut testbed, &format!("{}; {restore}", format_disk("new")));
+        assert_eq!(id_path.metadata().unwrap().ino(), inode);
+        assert_failure(
+            &mut create_send_command(&testbed, "second", b"1"),
+            "it is a copy",
+        );
+        run_store_command(&testbed.gateways[0], "adopt");
+        assert!(gives_receipt(&testbed, "second"));
+    }
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn the_generation_of_a_receipt_survives_a_power_loss_of_both_disks() {
+    let (mut testbed, mounts) = create_disk_testbed();
+    testbed.start().unwrap();
+    assert!(gives_receipt(&testbed, "first"));
+    run_script(testbed.directory(), "cp uploads.image snapshot");
+    assert!(gives_receipt(&testbed, "second"));
+    testbed.gateways[0].kill();
+    let _mounts = mounts.map(Mount::cut_power);
+    replace_disk(&mut testbed, "mount snapshot uploads");
+    assert_failure(
+        &mut create_send_command(&testbed, "third", b"1"),
+        "an earlier state",
+    );
+    replace_disk(&mut testbed, "mount uploads.image uploads");
+    assert!(gives_receipt(&testbed, "third"));
 }

@@ -12,6 +12,8 @@ use trenza_testbed::{Service, Testbed, Upload};
 
 use super::start_s3_nodes;
 use crate::operations::*;
+use crate::uploads::directory_store::availability::wait_for_available_store;
+use crate::uploads::directory_store::identity::wait_for_store_error;
 
 /// Starts the nodes with a server whose `respond` gets each request's method and path.
 fn start_with_mock<F: Future<Output = Response> + Send + 'static>(
@@ -303,4 +305,22 @@ fn a_client_that_cannot_be_created_refuses_uploads_and_stops_no_feed() {
             run_successfully(&mut testbed.gateways[0].create_command("status")).contains(reason)
         );
     }
+}
+
+#[test]
+fn a_bucket_that_refuses_or_ignores_requests_is_unavailable_without_an_upload() {
+    static PHASE: AtomicUsize = AtomicUsize::new(0);
+    let (testbed, _server) = start_with_mock(1, DEFAULT_TIMEOUT, |_, _| async {
+        match PHASE.load(Relaxed) {
+            0 => StatusCode::FORBIDDEN.into_response(),
+            1 => std::future::pending().await,
+            _ => "<ListBucketResult></ListBucketResult>".into_response(),
+        }
+    });
+    wait_for_status(&testbed.agents[0], "/upload_connection/state", "connected");
+    for reason in ["403", "has not answered"] {
+        wait_for_store_error(&testbed.gateways[0], reason);
+        PHASE.fetch_add(1, Relaxed);
+    }
+    wait_for_available_store(&testbed.gateways[0]);
 }

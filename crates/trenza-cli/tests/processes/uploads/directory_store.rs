@@ -1,8 +1,9 @@
 //! A directory store that is synced, full, shared or unmounted.
 
+pub mod availability;
 mod capacity;
 mod faults;
-mod identity;
+pub mod identity;
 mod links;
 mod migration;
 mod peers;

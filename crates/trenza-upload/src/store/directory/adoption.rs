@@ -41,9 +41,9 @@ impl Adoption<'_> {
         // Other nodes may continue to use the store at this node's former path.
         let record = Some(self.read_record()).filter(|record| record.path == path);
         let record = record.unwrap_or_default();
-        match read_id_file(&root)? {
+        match read_id_file(&root, &record)? {
             IdFile::Absent => {
-                let store = self.generate_successor(&record, BTreeSet::new(), 0)?;
+                let store = self.generate_successor(&record, record.list_lineage(), 0)?;
                 self.assign_id(&root, &record, store)
             }
             IdFile::Valid(store)
@@ -63,7 +63,8 @@ impl Adoption<'_> {
         }
     }
 
-    /// Makes the directory the successor of the store that it was copied from, and of the pinned one.
+    /// Makes the directory the successor of the store that it was copied from, and of the pinned one
+    /// unless that is another store.
     /// With `is_separate` it succeeds no store, so other nodes keep theirs.
     pub fn adopt_store(&self, is_separate: bool) -> Result<StoreId> {
         ensure_mounted(self.path)?;
@@ -73,9 +74,16 @@ impl Adoption<'_> {
             "it is empty: mount or restore the store; or, to begin a new one, run `trenza store init`"
         );
         let (mut ancestors, mut epoch) = (list_markers(&root)?, 0);
-        if let IdFile::Valid(store) | IdFile::Copied(store) = read_id_file(&root)? {
+        let id_file = read_id_file(&root, &record)?;
+        if let IdFile::Valid(store) | IdFile::Copied(store) = &id_file {
             ancestors.extend(store.list_lineage().cloned());
             epoch = store.epoch;
+        }
+        // This node may be joining another store, and its former peers keep theirs.
+        let is_claimed =
+            |claim: &StoreClaim| claim.store.list_lineage().any(|id| ancestors.contains(id));
+        if !matches!(id_file, IdFile::Valid(_)) && !self.peer_claims.iter().any(is_claimed) {
+            ancestors.extend(record.list_lineage());
         }
         let mut store = self.generate_successor(&record, ancestors, epoch)?;
         if is_separate {
@@ -96,17 +104,13 @@ impl Adoption<'_> {
         [record.list_claims(), self.peer_claims.clone()].concat()
     }
 
-    /// `ancestors` and `epoch` are those of the directory itself.
+    /// The result also succeeds each claimed store that is related to `ancestors`.
     fn generate_successor(
         &self,
         record: &StoreRecord,
-        mut ancestors: BTreeSet<String>,
+        ancestors: BTreeSet<String>,
         epoch: u64,
     ) -> Result<StoreId> {
-        match &record.pin {
-            Some(pin) => ancestors.extend(pin.store.list_lineage().cloned()),
-            None => ancestors.extend(Some(record.marker.clone()).filter(|id| !id.is_empty())),
-        }
         let mut store = StoreId::generate(epoch, ancestors);
         for claim in self.list_claims(record) {
             store.epoch = store.epoch.max(claim.store.epoch);

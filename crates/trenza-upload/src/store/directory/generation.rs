@@ -1,37 +1,65 @@
 //! Each gateway's counter in the store. A snapshot or a disk's clone has a valid ID file, and only
 //! these counters distinguish it from its original (journal/receipts-from-the-original-of-a-clone.md).
 //!
-//! Invariant: a generation is durable in the store before its gateway records or announces it.
+//! Invariant: a generation is durable in the store before its gateway records or announces it, and each
+//! receipt follows a recorded generation that began after its file was durable.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::OFlags;
+use rustix::fs::{Advice, OFlags, fadvise};
 
 use super::ignore_not_found;
 use super::root_directory::RootDirectory;
+use crate::store::claim::StoreClaim;
 
 pub const GENERATION_DIRECTORY: &str = ".trenza/generations";
 /// Bounds the memory for a damaged file.
-const MAX_LENGTH: u64 = 64;
+const MAX_LENGTH: usize = 64;
 
-/// Returns 0 if `root` has no readable generation for `marker`.
-pub fn read_generation(root: &RootDirectory, marker: &[u8]) -> io::Result<u64> {
-    let mut bytes = Vec::new();
-    if let Some(file) = ignore_not_found(root.open_entry(build_path(marker), OFlags::RDONLY))? {
-        file.take(MAX_LENGTH).read_to_end(&mut bytes)?;
+/// Returns 0 if `root` has no readable generation for the marker of `claim`.
+pub fn read_generation(root: &RootDirectory, claim: &StoreClaim) -> io::Result<u64> {
+    let file = ignore_not_found(root.open_entry(build_path(&claim.marker), OFlags::RDONLY))?;
+    let Some(file) = file else {
+        return Ok(0);
+    };
+    let read_number = || {
+        let mut bytes = [0; MAX_LENGTH];
+        let length = (&file).read(&mut bytes)?;
+        io::Result::Ok(
+            String::from_utf8_lossy(&bytes[..length])
+                .trim()
+                .parse()
+                .unwrap_or(0),
+        )
+    };
+    match read_number()? {
+        // A read can overlap a write, and the cache of an NFS client can miss one within a clock tick.
+        generation if generation < claim.generation => {
+            let _ = fadvise(&file, 0, None, Advice::DontNeed);
+            (&file).rewind().and_then(|()| read_number())
+        }
+        generation => Ok(generation),
     }
-    Ok(String::from_utf8_lossy(&bytes).trim().parse().unwrap_or(0))
 }
 
-/// Overwrites a fixed number of digits, which is atomic and needs no free block.
-pub fn write_generation(root: &RootDirectory, marker: &[u8], generation: u64) -> io::Result<()> {
-    root.create_directories(GENERATION_DIRECTORY.as_ref())?;
-    let mut file = root.open_entry(build_path(marker), OFlags::WRONLY | OFlags::CREATE)?;
-    file.write_all(format!("{generation:020}\n").as_bytes())?;
+/// Overwrites a fixed number of digits, which needs no free block. Without `is_entry_synced`, it also
+/// creates and syncs the file's directories.
+pub fn write_generation(
+    root: &RootDirectory,
+    claim: &StoreClaim,
+    is_entry_synced: bool,
+) -> io::Result<()> {
+    if !is_entry_synced {
+        root.create_directories(GENERATION_DIRECTORY.as_ref())?;
+    }
+    let mut file = root.open_entry(build_path(&claim.marker), OFlags::WRONLY | OFlags::CREATE)?;
+    file.write_all(format!("{:020}\n", claim.generation).as_bytes())?;
+    if is_entry_synced {
+        return file.sync_data();
+    }
     file.sync_all()?;
-    root.open_entry(GENERATION_DIRECTORY, OFlags::DIRECTORY)?
-        .sync_all()
+    (root.open_entry(GENERATION_DIRECTORY, OFlags::DIRECTORY)?).sync_all()
 }
 
 fn build_path(marker: &[u8]) -> PathBuf {

@@ -54,7 +54,7 @@ pub fn retire_hidden_stores(path: &Path, store: &StoreId) -> io::Result<()> {
         let tree = open_without_submounts(ancestor)?;
         let directory = open_path_at(&tree, path.strip_prefix(ancestor)?, OFlags::DIRECTORY)?;
         let root = RootDirectory::from_file(directory)?;
-        let is_predecessor = match read_id_file(&root)? {
+        let is_predecessor = match read_id_file(&root, &StoreRecord::default())? {
             IdFile::Valid(hidden_store) => store.ancestors.contains(&hidden_store.id),
             IdFile::Absent => !list_markers(&root)?.is_disjoint(&store.ancestors),
             IdFile::Invalid | IdFile::Copied(_) => false,

@@ -11,6 +11,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::fs::{AtFlags, CWD, OFlags, utimensat};
 use serde::{Deserialize, Serialize};
 
+use super::file_handle::FileHandle;
+use super::record::StoreRecord;
 use super::root_directory::RootDirectory;
 use super::{CURRENT_TIMESTAMPS, METADATA_DIRECTORY, create_staged_file, ignore_not_found};
 use crate::store::claim::StoreId;
@@ -51,6 +53,9 @@ pub struct Content {
     file: InodeId,
     /// A copy that consists of hard links has the same `file`.
     directory: InodeId,
+    /// That of this file, for a reader without birth times.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    handle: Option<FileHandle>,
 }
 
 pub enum IdFile {
@@ -66,21 +71,29 @@ pub fn parse_id_file(bytes: &[u8]) -> Option<Content> {
     (content.version == VERSION).then_some(content)
 }
 
-pub fn read_id_file(root: &RootDirectory) -> io::Result<IdFile> {
+/// `record` has the handle that this host has seen, which the file itself may lack.
+pub fn read_id_file(root: &RootDirectory, record: &StoreRecord) -> io::Result<IdFile> {
     let Some(file) = ignore_not_found(root.open_entry(ID_FILE_PATH, OFlags::RDONLY))? else {
         return Ok(IdFile::Absent);
     };
     let (file_id, mut bytes) = (InodeId::new(&file.metadata()?), Vec::new());
-    file.take(MAX_LENGTH).read_to_end(&mut bytes)?;
-    Ok(match parse_id_file(&bytes) {
-        Some(content) => {
-            match content.file.matches(&file_id) && content.directory.matches(&root.id.inode_id) {
-                true => IdFile::Valid(content.store),
-                false => IdFile::Copied(content.store),
-            }
-        }
-        None => IdFile::Invalid,
+    (&file).take(MAX_LENGTH).read_to_end(&mut bytes)?;
+    let Some(content) = parse_id_file(&bytes) else {
+        return Ok(IdFile::Invalid);
+    };
+    let has_birth_times = content.file.birth_time.and(file_id.birth_time).is_some();
+    let mut handles = (content.handle.iter()).chain(record.get_id_file_handle(&content.store));
+    let is_original = content.file.matches(&file_id)
+        && content.directory.matches(&root.id.inode_id)
+        && (has_birth_times || !handles.any(|handle| handle.is_of_other_file(&file)));
+    Ok(match is_original {
+        true => IdFile::Valid(content.store),
+        false => IdFile::Copied(content.store),
     })
+}
+
+pub fn read_id_file_handle(root: &RootDirectory) -> Option<FileHandle> {
+    FileHandle::read(&root.open_entry(ID_FILE_PATH, OFlags::RDONLY).ok()?)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,17 +119,18 @@ pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> 
             WriteMode::Retire => file_id,
             _ => root.id.inode_id,
         },
+        handle: FileHandle::read(staged.as_file()).filter(FileHandle::is_host_independent),
     };
     let text = serde_json::to_string(&content)? + "\n";
     staged.as_file_mut().write_all(text.as_bytes())?;
     staged.as_file().sync_all()?;
-    let result = match mode {
-        WriteMode::Create => staged.persist_noclobber(directory.join(ID_FILE_NAME)),
-        _ => staged.persist(directory.join(ID_FILE_NAME)),
-    };
-    let file = match result {
-        Err(error) if error.error.kind() == ErrorKind::AlreadyExists => error.file.into_file(),
-        result => result?,
+    let path = directory.join(ID_FILE_NAME);
+    let file = match mode {
+        WriteMode::Create => match std::fs::hard_link(staged.path(), path) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => staged.into_file(),
+        },
+        _ => staged.persist(path)?,
     };
     root.sync_directories(METADATA_DIRECTORY).map(|()| file)
 }

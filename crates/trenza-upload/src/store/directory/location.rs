@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::hidden_store::lacks_marked_mount;
 use super::id_file::ID_FILE_PATH;
+use super::record::StoreRecord;
 use super::root_directory::RootDirectory;
 use super::state_origin::is_from_earlier_release;
 use super::{METADATA_DIRECTORY, ignore_not_found};
@@ -47,7 +48,11 @@ pub fn ensure_mounted(path: &Path) -> Result<()> {
 /// - the root of a mounted file system that has no directory but `lost+found` and hidden ones;
 /// - a new directory directly below the root of a file system other than `/`;
 /// - a new directory whose parent, unless it is `/`, holds the state directory.
-pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirectory> {
+pub fn open_first_store(
+    path: &Path,
+    state_directory: &Path,
+    record: &StoreRecord,
+) -> Result<RootDirectory> {
     let (existing_path, missing_path) = split_existing_path(path)?;
     // Root must resolve the configured path itself, with its links.
     let unresolved_path = std::path::absolute(path)?;
@@ -84,12 +89,23 @@ pub fn open_first_store(path: &Path, state_directory: &Path) -> Result<RootDirec
     ensure!(
         !has_metadata_directory(&root)?
             || root.join(ID_FILE_PATH).try_exists()?
-            || is_from_earlier_release(state_directory),
+            || may_migrate_store(&root, state_directory, record)?,
         "it has metadata but no {ID_FILE_PATH}, like an unfinished restore: run `trenza store \
          adopt` once it is complete; or, if gateways of an earlier release use it, upgrade one of \
          them; or, to begin a new store, run `trenza store init`"
     );
     Ok(root)
+}
+
+/// Only a release without records can have used a directory that the record does not match.
+fn may_migrate_store(
+    root: &RootDirectory,
+    state_directory: &Path,
+    record: &StoreRecord,
+) -> io::Result<bool> {
+    Ok(is_from_earlier_release(state_directory)
+        && record.pin.is_none()
+        && (record.path.is_empty() || record.matches_directory(root)?))
 }
 
 fn has_metadata_directory(root: &RootDirectory) -> io::Result<bool> {

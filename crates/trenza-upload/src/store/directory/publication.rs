@@ -21,7 +21,7 @@ use super::direct_io::read_blocks;
 use super::partial_file::{classify_error, is_damage};
 use super::root_directory::RootDirectory;
 use super::{create_staged_file, ignore_not_found};
-use crate::error::SaveError;
+use crate::error::{NameConflict, SaveError};
 use crate::store::{KeyContent, Upload, WORK_PREFIX};
 
 /// Set on a file whose directory entry may be only in the page cache. The sticky bit has no other
@@ -181,8 +181,8 @@ impl VehicleDirectory<'_> {
                 Ok(result.map(|()| KeyContent::Different)?)
             }
             Err(Errno::NOENT) => Ok(KeyContent::Absent),
-            // The file system cannot exchange files, so the upload's other name gets a new entry.
-            Err(Errno::INVAL | Errno::NOSYS) => Ok(KeyContent::Different),
+            // The file system or a filter forbids the exchange, so the upload's other name gets a new entry.
+            Err(Errno::INVAL | Errno::NOSYS | Errno::PERM) => Ok(KeyContent::Different),
             Err(error) => Err(io::Error::from(error).into()),
         }
     }
@@ -231,7 +231,9 @@ fn verify_directory_name(root: &RootDirectory, vehicle: &str) -> Result<()> {
         let mut entries = fs::read_dir(root.join(""))?.flatten();
         ensure!(
             entries.any(|entry| entry.file_name() == vehicle),
-            "upload_store does not distinguish the vehicle name {vehicle:?} from another"
+            NameConflict(format!(
+                "upload_store does not distinguish the vehicle name {vehicle:?} from another"
+            ))
         );
     }
     Ok(())

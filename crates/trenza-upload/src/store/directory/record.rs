@@ -1,16 +1,19 @@
 //! The file in a gateway's state directory that pins its store.
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Component, Path, PathBuf};
+use std::sync::OnceLock;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use trenza_linux::state_file::replace_file_through;
 use trenza_linux::trusted_path::{OFlags, open_path, read_file};
 
+use super::file_handle::FileHandle;
+use super::id_file::read_id_file_handle;
 use super::root_directory::{DirectoryId, RootDirectory};
 use super::{METADATA_DIRECTORY, ignore_not_found};
 use crate::error::is_disk_full;
@@ -20,10 +23,14 @@ pub const RECORD_NAME: &str = "upload-store";
 /// Releases without an ID file keep an empty directory `<marker>` here for each gateway, and
 /// c840116 also `<marker>.<generation>`.
 const MARKER_DIRECTORY: &str = ".trenza/gateways";
+const GENERATION_PREFIX: &[u8] = br#"{"pin_generation":""#;
 
 /// The default is the record of a gateway that has used no store.
 #[derive(Clone, Default, Deserialize, Serialize)]
 pub struct StoreRecord {
+    /// That of `pin`, as 20 digits at the start of the file, so that a receipt can overwrite them.
+    #[serde(default)]
+    pin_generation: String,
     /// The result of [`normalize_path`].
     pub path: String,
     /// Absent in the record of an earlier release, which has only the next three fields.
@@ -34,9 +41,11 @@ pub struct StoreRecord {
     generation: u64,
     /// The last claim of a peer or of `trenza store` that has excluded this gateway's directory.
     pub conflict: Option<StoreClaim>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    id_file_handle: Option<FileHandle>,
     /// The marker of the first pin. Each failed attempt at that would otherwise leave a file in the store.
     #[serde(skip)]
-    new_marker: OnceCell<[u8; 16]>,
+    new_marker: OnceLock<[u8; 16]>,
 }
 
 impl StoreRecord {
@@ -45,10 +54,19 @@ impl StoreRecord {
         match ignore_not_found(read_file(&path))
             .with_context(|| format!("cannot read {}", path.display()))?
         {
-            Some(content) => serde_json::from_slice(&content)
-                .with_context(|| format!("{} is invalid", path.display())),
+            Some(content) => {
+                Self::parse(&content).with_context(|| format!("{} is invalid", path.display()))
+            }
             None => Ok(Self::default()),
         }
+    }
+
+    fn parse(content: &[u8]) -> serde_json::Result<Self> {
+        let mut record: Self = serde_json::from_slice(content)?;
+        if let (Some(pin), Ok(generation)) = (&mut record.pin, record.pin_generation.parse()) {
+            pin.generation = generation;
+        }
+        Ok(record)
     }
 
     /// Returns the record for `pin` in `root`, which is at the normalized `path`.
@@ -56,7 +74,9 @@ impl StoreRecord {
         Self {
             path: path.to_owned(),
             marker: hex::encode(pin.marker),
+            pin_generation: format!("{:020}", pin.generation),
             pin: Some(pin),
+            id_file_handle: read_id_file_handle(root),
             directory_id: Some(root.id),
             generation: 0,
             ..self.clone()
@@ -77,18 +97,31 @@ impl StoreRecord {
     /// is one. This process may still see the original, through a bind mount or an earlier `upload_store`.
     pub fn load_adoption(&mut self, state_directory: &Path) -> bool {
         let record = Self::read(state_directory).unwrap_or_default();
-        let is_later = |pin: &&StoreClaim| {
-            (self.list_claims().iter()).all(|claim| claim.store.epoch < pin.store.epoch)
-        };
-        match record.pin.as_ref().filter(is_later) {
+        let is_related = |pin: &StoreClaim| !pin.store.ancestors.is_disjoint(&self.list_lineage());
+        match record.pin.as_ref().filter(|pin| self.precedes(pin)) {
             None => return false,
-            // A separated store is related to no earlier pin.
-            Some(pin) if pin.store.ancestors.is_empty() && record.path == self.path => {
-                *self = record
-            }
+            // A separated or joined store is related to no earlier pin.
+            Some(pin) if !is_related(pin) && record.path == self.path => *self = record,
             Some(pin) => self.conflict = Some(pin.clone()),
         }
         true
+    }
+
+    fn precedes(&self, pin: &StoreClaim) -> bool {
+        (self.list_claims().iter()).all(|claim| claim.store.epoch < pin.store.epoch)
+    }
+
+    /// The IDs and markers by which other directories are related to the recorded one.
+    pub fn list_lineage(&self) -> BTreeSet<String> {
+        match &self.pin {
+            Some(pin) => pin.store.list_lineage().cloned().collect(),
+            None => BTreeSet::from_iter(Some(self.marker.clone()).filter(|id| !id.is_empty())),
+        }
+    }
+
+    pub fn get_id_file_handle(&self, store: &StoreId) -> Option<&FileHandle> {
+        let pin = self.pin.as_ref()?;
+        (self.id_file_handle.as_ref()).filter(|_| pin.store.id == store.id)
     }
 
     /// Whether the recorded directory was on the file system that holds `path`.
@@ -114,6 +147,39 @@ impl StoreRecord {
         Ok(id.inode_id.matches(&root.id.inode_id)
             && (id.file_system_id == root.id.file_system_id || names.contains(&self.marker))
             && stored_generation.is_none_or(|generation| generation >= self.generation))
+    }
+
+    /// Like [`Self::write`], for a gateway: it never replaces the pin of a later `trenza store` command.
+    /// A change of the generation alone takes one sync.
+    pub fn update(&self, state_directory: &Path) -> Result<()> {
+        let mut content = Vec::new();
+        if let Ok(mut file) = open_path(&state_directory.join(RECORD_NAME), OFlags::RDWR)
+            && file.read_to_end(&mut content).is_ok()
+            && let Ok(mut stored) = Self::parse(&content)
+            && let (Some(stored_pin), Some(pin)) = (&mut stored.pin, &self.pin)
+        {
+            ensure!(
+                !self.precedes(stored_pin),
+                "`trenza store` has just replaced the store"
+            );
+            stored_pin.generation = pin.generation;
+            let old_digits =
+                std::mem::replace(&mut stored.pin_generation, self.pin_generation.clone());
+            let (digits, offset) = (
+                self.pin_generation.as_bytes(),
+                GENERATION_PREFIX.len() as u64,
+            );
+            if content.starts_with(GENERATION_PREFIX)
+                && old_digits.len() == digits.len()
+                && serde_json::to_vec(&stored)? == serde_json::to_vec(self)?
+                && (file.write_all_at(digits, offset))
+                    .and_then(|()| file.sync_data())
+                    .is_ok()
+            {
+                return Ok(());
+            }
+        }
+        self.write(state_directory).map(drop)
     }
 
     /// Writes the record durably, and returns its file.

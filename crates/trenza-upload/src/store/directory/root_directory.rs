@@ -71,9 +71,9 @@ impl RootDirectory {
         Ok(Self { file, id, mount_id })
     }
 
-    /// Whether both are one directory on one device, and not clones.
-    pub fn is_same_instance(&self, other: &Self) -> bool {
-        (self.id, self.mount_id.device) == (other.id, other.mount_id.device)
+    /// Whether this is the directory `id` on the device of `mount_id`, and not a clone.
+    pub fn is_instance(&self, id: DirectoryId, mount_id: MountId) -> bool {
+        (self.id, self.mount_id.device) == (id, mount_id.device)
     }
 
     /// The result is valid until `self` is dropped.
@@ -114,7 +114,8 @@ impl RootDirectory {
 
     /// Makes every file below this directory durable, whichever program has written it.
     pub fn sync_tree(&self) -> io::Result<()> {
-        rustix::fs::syncfs(&self.file)?;
+        rustix::fs::syncfs(&self.file)
+            .map_err(|error| io::Error::new(error.kind(), format!("syncfs(2): {error}")))?;
         // The kernel passes fsync(2) to a FUSE server, but not syncfs(2).
         if !is_on_fuse(&self.file)? {
             return Ok(());
@@ -150,6 +151,6 @@ impl RootDirectory {
     }
 }
 
-pub fn is_on_fuse(file: &File) -> io::Result<bool> {
+fn is_on_fuse(file: &File) -> io::Result<bool> {
     Ok(rustix::fs::fstatfs(file)?.f_type == libc::FUSE_SUPER_MAGIC)
 }

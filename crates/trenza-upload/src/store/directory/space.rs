@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
-use rustix::fs::{FallocateFlags, StatVfs, fallocate, fstatvfs, statvfs};
+use rustix::fs::{FallocateFlags, StatVfs, StatVfsMountFlags, fallocate, fstatvfs, statvfs};
 use rustix::io::Errno;
 use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
@@ -160,6 +160,24 @@ fn find_last_save_time(root: &Path) -> Option<Instant> {
         .filter(|entry| entry.file_name() != ".trenza" && entry.file_name() != "lost+found")
         .filter_map(read_save_time)
         .max()
+}
+
+/// Whether less than a quarter is free. Only then does the refusal of a large file show a full store.
+pub fn is_low_on_space(statistics: &StatVfs) -> bool {
+    statistics.f_bavail < statistics.f_blocks / 4
+}
+
+/// Why the file system can take no upload.
+pub fn describe_unwritable(statistics: &StatVfs) -> Option<String> {
+    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    if statistics.f_flag.contains(StatVfsMountFlags::RDONLY) {
+        Some("is on a read-only file system".into())
+    } else if statistics.f_blocks != 0 && free_bytes < MIN_MARGIN {
+        Some(format!("is full: {free_bytes} bytes are free"))
+    } else {
+        lacks_inodes(statistics)
+            .then(|| format!("is full: {} inodes are free", statistics.f_favail))
+    }
 }
 
 /// A file system without a limit reports no inodes.

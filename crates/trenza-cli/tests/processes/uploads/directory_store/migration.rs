@@ -89,3 +89,28 @@ fn a_directory_that_does_not_match_the_record_migrates_only_by_adoption() {
         assert_upload_saved(&testbed, "report");
     });
 }
+
+#[test]
+fn an_upgraded_gateway_refuses_a_restore_without_an_id_file_at_a_new_path() {
+    let cases = [(true, "true"), (true, "rm */upload-store"), (false, "true")];
+    run_concurrently(cases, |(has_migrated, script)| {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        write_earlier_record(&testbed, 0, "uploads", Release::WithGenerations);
+        let secret_path = testbed.gateways[0]
+            .state_directory()
+            .join("endpoint-secret");
+        fs::write(secret_path, [&b"trenza secret 1\n"[..], &[1; 32]].concat()).unwrap();
+        run_shell(&testbed, "cp -a uploads restore");
+        if has_migrated {
+            testbed.start().unwrap();
+            assert_upload_saved(&testbed, "first");
+            testbed.gateways[0].kill();
+        }
+        run_shell(&testbed, script);
+        (testbed.gateways[0].merge_config(toml::toml! { upload_store = "restore" })).unwrap();
+        testbed.start().unwrap();
+        assert_upload_refused(&testbed, "unfinished restore");
+        run_store_command(&testbed.gateways[0], "adopt");
+        assert_upload_saved(&testbed, "second");
+    });
+}

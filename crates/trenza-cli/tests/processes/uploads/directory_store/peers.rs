@@ -4,6 +4,7 @@ use rustix::process::Signal;
 use toml::toml;
 use trenza_testbed::Testbed;
 
+use super::availability::wait_for_available_store;
 use super::identity::{
     assert_upload_refused, assert_upload_saved, run_concurrently, wait_for_store_error,
 };
@@ -191,4 +192,31 @@ fn a_separated_store_and_its_copy_do_not_exclude_each_other() {
         assert_upload_saved(&testbed, &index.to_string());
         assert!(get_status(&testbed.gateways[1])["uploads"]["store_error"].is_null());
     }
+}
+
+#[test]
+fn a_running_gateway_that_loses_its_peers_says_that_its_store_is_unverified() {
+    let mut testbed = create_cluster();
+    start_and_pin(&mut testbed, 1);
+    start_and_pin(&mut testbed, 0);
+    wait_for_status(&testbed.gateways[0], "/nodes/1/answering", true);
+    testbed.gateways[1].kill();
+    wait_for_status(&testbed.gateways[0], "/uploads/store_unverified", true);
+}
+
+#[test]
+fn a_gateway_that_joins_another_store_leaves_the_former_one_to_its_peers() {
+    let mut testbed = create_cluster();
+    run_shell(&testbed, "ln -sfn other link-1 && mkdir -p other/.trenza");
+    start_and_pin(&mut testbed, 1);
+    testbed.gateways[1].kill();
+    run_shell(&testbed, "ln -sfn original link-1 && rm */upload-store");
+    start_and_pin(&mut testbed, 0);
+    start_and_pin(&mut testbed, 1);
+    run_shell(&testbed, "ln -sfn other link-1");
+    wait_for_store_error(&testbed.gateways[1], "which this gateway has not used");
+    run_store_command(&testbed.gateways[1], "adopt");
+    wait_for_available_store(&testbed.gateways[1]);
+    testbed.agents[0].start().unwrap();
+    assert_upload_saved(&testbed, "report");
 }

@@ -37,3 +37,30 @@ fn files_are_saved_without_the_calls_that_receipts_do_not_need() {
         upload.verify().unwrap();
     }
 }
+
+#[test]
+fn a_filtered_call_is_named_unless_files_are_saved_without_it() {
+    let names = "fadvise64 fallocate fdatasync fstatfs fsync ftruncate getdents64 getxattr linkat \
+                 name_to_handle_at pwrite64 renameat2 statfs sync_file_range utimensat";
+    // Newer architectures have only `renameat`. Without flock, mkdir or unlink, no gateway starts.
+    let names = Vec::from_iter(names.split_whitespace().chain(["?rename,?renameat"]));
+    for names in names.chunks(5) {
+        run_concurrently(names, |name| {
+            let mut testbed = create_clean_testbed(1, 1, 200);
+            start_traced_gateway(&mut testbed, name, "error=EPERM", &[]);
+            let call = name.trim_start_matches('?').split(',').next().unwrap();
+            for size in [100, 2 * MIB] {
+                let mut command =
+                    create_send_command(&testbed, &size.to_string(), &generate_bytes(size));
+                let output = command.output().unwrap();
+                let error = String::from_utf8_lossy(&output.stderr);
+                if !output.status.success() {
+                    return assert!(
+                        error.contains(&format!("system call {call}")),
+                        "{name}: {error}"
+                    );
+                }
+            }
+        });
+    }
+}

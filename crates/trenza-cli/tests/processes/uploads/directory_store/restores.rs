@@ -241,3 +241,13 @@ fn a_running_gateway_refuses_the_original_after_an_adoption_at_another_path() {
     assert_upload_saved(&testbed, "second");
     run_shell(&testbed, "test -f backup/ambulance-001/second");
 }
+
+#[test]
+fn a_snapshot_from_before_a_receipt_is_refused_after_an_immediate_crash() {
+    let mut testbed = create_backup();
+    assert_upload_saved(&testbed, "second");
+    testbed.gateways[0].kill();
+    run_shell(&testbed, "rm -r uploads/* && cp -a backup/. uploads");
+    testbed.start().unwrap();
+    assert_upload_refused(&testbed, "an earlier state");
+}
