@@ -218,7 +218,6 @@ async fn serve(
     gateway.endpoint.shutdown(0, STOP_REASON).await;
     tokio::join!(
         fleet.save_table(),
-        gateway.node.uploads.flush_store(),
         gateway.node.closed_connections.save_records()
     );
     Ok(())

@@ -60,9 +60,6 @@ impl UploadReceiver {
         }
     }
 
-    /// Each receipt has its own generation, so a stop has nothing left to write.
-    pub async fn flush_store(&self) {}
-
     /// `nodes` includes this one.
     pub fn get_status(&self, nodes: &[NodeStatus]) -> UploadStatus {
         let answered_count = nodes.iter().filter(|node| node.answering).count();
