@@ -128,7 +128,9 @@ impl Agent {
         let links = Links::spawn(&config, transport_links, &endpoint)?;
         let dialers = Dialers::new(&endpoint, &config);
         let tunnel = (config.tunnel.as_ref().zip(device))
-            .map(|(tunnel, device)| Tunnel::spawn(&config, tunnel, device, &endpoint, &dialers))
+            .map(|(tunnel, device)| {
+                Tunnel::spawn(&config, tunnel, device, (&endpoint, &links), &dialers)
+            })
             .transpose()?;
         let carries_bulk = config.carries_class(ClassName::Bulk);
         let uploads = Arc::new(UploadRelay::new(

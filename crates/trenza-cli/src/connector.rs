@@ -130,8 +130,14 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     let (tunnel, tunnel_failure) = StartFailure::catch(
         config.tunnel.as_ref().map(|tunnel| &tunnel.interface),
         !config.services.is_empty(),
-        (config.tunnel.as_ref())
-            .map(|tunnel| Tunnel::start(tunnel, server_config.worker_count, path)),
+        (config.tunnel.as_ref()).map(|tunnel| {
+            Tunnel::start(
+                tunnel,
+                server_config.worker_count,
+                &config.state_directory,
+                path,
+            )
+        }),
     )?;
     let (revocations, start_list_delivery) = ListInbox::new();
     let context = Arc::new(ConnectorContext {

@@ -1,7 +1,6 @@
 //! The tunnel's device and routes on an agent's or a connector's host, and `trenza tunnel`.
 
 mod claim_warnings;
-#[allow(dead_code)]
 mod enrolment;
 mod status;
 
@@ -18,7 +17,6 @@ use trenza_tunnel::host::{self, Host, HostOptions, RoutingPolicy, Uplink};
 use trenza_tunnel::{DeviceQueue, IpNet};
 
 pub use self::claim_warnings::ClaimWarnings;
-#[allow(unused_imports)]
 pub use self::enrolment::connect_for_enrolment;
 pub use self::status::{StartFailure, describe_fault, describe_tunnel};
 use crate::config::{

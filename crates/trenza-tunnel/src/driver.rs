@@ -1,16 +1,21 @@
 //! Runs the two ends on tokio, between a TUN device and resumable streams.
 
 mod hub;
+mod pauses;
 mod vehicle;
 
 use std::sync::LazyLock;
 
+use futures_util::FutureExt;
 use tokio::sync::oneshot;
-use trenza::resumable::{Receiver, Sender, StreamError};
+use trenza::resumable::{Expiry, Receiver, Sender, StreamError};
 use trenza_proto::Instant;
 
 pub use self::hub::HubTunnel;
+use self::pauses::PauseDetector;
 pub use self::vehicle::{HubSession, VehicleTunnel};
+use crate::counters::{Counters, DropReason};
+use crate::flow::FlowKind;
 use crate::io::DatagramStream;
 
 static EPOCH: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
@@ -63,10 +68,29 @@ impl DatagramStream for StreamSender {
 async fn read_datagrams(
     receiver: &mut Receiver,
     dropped: oneshot::Receiver<()>,
+    (expiry, pauses, counters): (Expiry, &PauseDetector, &Counters),
     mut handle: impl FnMut(&mut [u8]),
 ) -> Result<(), StreamError> {
+    let guard =
+        (FlowKind::from_expiry(expiry) == FlowKind::Other).then(|| receiver.create_pause_guard());
     let read = async {
         while let Some(mut datagram) = receiver.read_datagram().await? {
+            // The sender's answer follows whatever has waited here or in a gateway.
+            if let Some(guard) = guard.as_ref().filter(|guard| !guard.is_peer_confirmed())
+                && pauses.has_recent_pause(read_clock())
+            {
+                drop(guard.confirm_peer().await);
+                let read_ready = || {
+                    tokio::task::unconstrained(receiver.read_datagram())
+                        .now_or_never()?
+                        .ok()?
+                };
+                counters.record_drops(
+                    DropReason::Expired,
+                    1 + std::iter::from_fn(read_ready).count(),
+                );
+                continue;
+            }
             handle(&mut datagram);
             tokio::task::consume_budget().await;
         }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use etherparse::IpNumber;
 use trenza_proto::Instant;
 
 use crate::counters::{Counters, DropReason};
 use crate::flow::is_link_scoped;
 use crate::io::PacketWriter;
 use crate::packet::icmp::{Refusal, build_error};
-use crate::packet::{Packet, VIRTIO_HEADER_LENGTH};
+use crate::packet::{Headers, Packet, VIRTIO_HEADER_LENGTH};
 
 /// The rate of ICMP errors is limited (RFC 4443 section 2.4) to one in this time, with a burst of 100.
 const ERROR_INTERVAL: Duration = Duration::from_millis(1);
@@ -44,6 +45,14 @@ impl Edge {
         }
         packet.clamp_mss();
         Some(packet)
+    }
+
+    /// Counts a read of the device that is older than a datagram's deadline as expired, unless it is TCP.
+    pub fn expire_input(&self, input: &[u8]) -> bool {
+        let headers = Headers::parse(input.get(VIRTIO_HEADER_LENGTH..).unwrap_or_default());
+        let is_expired = headers.is_ok_and(|headers| IpNumber(headers.protocol) != IpNumber::TCP);
+        (self.counters).record_drops(DropReason::Expired, is_expired.into());
+        is_expired
     }
 
     pub fn deliver_packet(&self, packet: &Packet, device: &mut impl PacketWriter) {

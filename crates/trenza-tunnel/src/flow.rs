@@ -1,6 +1,6 @@
 //! The identity of a flow, and the patterns that match it.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -15,6 +15,8 @@ const TCP_EXPIRY: Expiry = Expiry {
     deadline: Duration::from_secs(100),
     max_extension: Duration::ZERO,
 };
+/// After an outage of this length, new connections are refused, as a forward's are.
+pub(crate) const DOWN_TIMEOUT: Duration = Duration::from_secs(15);
 /// The default of UDP forwards.
 const OTHER_EXPIRY: Expiry = Expiry {
     deadline: Duration::from_secs(3),
@@ -62,6 +64,13 @@ impl FlowKind {
 }
 
 impl FlowKey {
+    /// No packet has this key, so its binding only displaces the flows of a stream.
+    pub const NONE: Self = Self {
+        protocol: 0,
+        local: (IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0),
+        remote: (IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0),
+    };
+
     pub fn kind(&self) -> FlowKind {
         match IpNumber(self.protocol) {
             IpNumber::TCP => FlowKind::Tcp,

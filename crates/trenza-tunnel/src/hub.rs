@@ -1,22 +1,24 @@
 //! The hub's end of the tunnels of all vehicles, without I/O. Any thread may call it.
 //!
-//! Invariant: a packet from a vehicle reaches the device only if that vehicle owns its source, and its
-//! destination is in `routes` and outside `vehicle_networks`.
+//! Invariant: a packet from a vehicle reaches the device only if its stream may use its source, and its destination is
+//! in `routes` and outside `vehicle_networks`. A packet enters only a stream that may use its destination.
 
 mod addresses;
 mod introductions;
 mod peer;
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ipnet::IpNet;
 use parking_lot::{Mutex, RwLock};
 use trenza_proto::resumable::Expiry;
 use trenza_proto::{Class, Instant};
 
 use self::addresses::AddressTable;
-pub use self::addresses::Claim;
+pub use self::addresses::{Claim, SessionClaim};
 use self::peer::PeerStreams;
 use crate::counters::DropReason;
 use crate::edge::Edge;
@@ -33,7 +35,7 @@ use crate::wire::{self, Message};
 /// The hub's end. It accepts the vehicles' streams, and checks their packets' addresses.
 pub struct Hub<S> {
     options: HubOptions,
-    edge: Edge,
+    pub(crate) edge: Edge,
     /// A peer's lock may be taken while this one is held, but never the reverse.
     tables: RwLock<Tables<S>>,
 }
@@ -51,7 +53,7 @@ struct Peer<S> {
 
 /// One stream of a [`Hub`]. Pass it to [`Hub::remove_stream`] when the stream has ended.
 pub struct HubStream<S> {
-    name: Arc<str>,
+    claim: Arc<SessionClaim>,
     peer: Arc<Mutex<Peer<S>>>,
     number: u64,
 }
@@ -72,71 +74,41 @@ impl<S: DatagramStream> Hub<S> {
         }
     }
 
-    /// Records the certificate that a vehicle has presented, unless it is connected with a later one.
-    /// Networks outside `vehicle_networks` are ignored. Returns whether the vehicle's claim has changed.
-    pub fn record_claim(&self, mut claim: Claim) -> bool {
-        let allowed = &self.options.vehicle_networks;
-        (claim.networks).retain(|network| allowed.iter().any(|each| each.contains(network)));
-        let is_new = |tables: &Tables<S>| {
-            tables.addresses.get_claim(&claim.name).is_none_or(|known| {
-                *known != claim
-                    && (known.issue_time <= claim.issue_time
-                        || !tables.peers.contains_key(&claim.name))
-            })
-        };
-        if !is_new(&self.tables.read()) {
-            return false;
-        }
-        let mut tables = self.tables.write();
-        let is_new = is_new(&tables);
-        if is_new {
-            tables.addresses.insert_claim(claim);
-        }
-        is_new
+    /// Records a valid certificate. Its networks outside `vehicle_networks` are ignored.
+    pub fn add_claim(&self, claim: &Claim) {
+        let addresses = &mut self.tables.write().addresses;
+        (self.list_carried_networks(claim)).for_each(|each| addresses.insert_claim(claim, each));
     }
 
-    /// The vehicles that have a claim and no stream. They keep their addresses from earlier certificates.
-    pub fn list_absent_vehicles(&self) -> Vec<Arc<str>> {
-        let tables = self.tables.read();
-        let names = tables.addresses.list_names();
-        Vec::from_iter(
-            names
-                .filter(|name| !tables.peers.contains_key(*name))
-                .cloned(),
-        )
+    /// Undoes one [`add_claim`](Self::add_claim), for a certificate that is no longer valid.
+    pub fn remove_claim(&self, claim: &Claim) {
+        let addresses = &mut self.tables.write().addresses;
+        (self.list_carried_networks(claim)).for_each(|each| addresses.remove_claim(claim, each));
     }
 
-    /// Frees the addresses of a vehicle whose certificate is no longer valid, unless it has a stream.
-    /// Returns whether it has.
-    pub fn remove_claim(&self, name: &str) -> bool {
-        let mut tables = self.tables.write();
-        let is_absent = !tables.peers.contains_key(name);
-        if is_absent {
-            tables.addresses.remove_claim(name);
-        }
-        is_absent
-    }
-
-    /// Adds a stream that the vehicle `name` has opened.
+    /// Adds a stream that a vehicle has opened in the session with `claim`.
     pub fn add_stream(
         &self,
         now: Instant,
-        name: &Arc<str>,
+        claim: &Arc<SessionClaim>,
         class: Class,
         expiry: Expiry,
         stream: S,
     ) -> HubStream<S> {
         let mut tables = self.tables.write();
-        let peer = tables.peers.entry(Arc::clone(name)).or_insert_with(|| {
-            Arc::new(Mutex::new(Peer {
-                streams: PeerStreams::new(),
-                downlink_fragments: Fragments::default(),
-            }))
-        });
+        let peer = tables
+            .peers
+            .entry(Arc::clone(claim.name()))
+            .or_insert_with(|| {
+                Arc::new(Mutex::new(Peer {
+                    streams: PeerStreams::new(),
+                    downlink_fragments: Fragments::default(),
+                }))
+            });
         let queue = Queue::new(now, stream, class, &self.edge.counters);
-        let number = (peer.lock().streams).add_stream(queue, FlowKind::from_expiry(expiry));
+        let number = (peer.lock().streams).add_stream(queue, FlowKind::from_expiry(expiry), claim);
         HubStream {
-            name: Arc::clone(name),
+            claim: Arc::clone(claim),
             peer: Arc::clone(peer),
             number,
         }
@@ -146,8 +118,10 @@ impl<S: DatagramStream> Hub<S> {
     pub fn remove_stream(&self, stream: &HubStream<S>) {
         drop(stream.peer.lock().streams.remove_stream(stream.number));
         let mut tables = self.tables.write();
-        if (tables.peers.get(&stream.name)).is_some_and(|peer| peer.lock().streams.is_empty()) {
-            tables.peers.remove(&stream.name);
+        if (tables.peers.get(stream.claim.name()))
+            .is_some_and(|peer| peer.lock().streams.is_empty())
+        {
+            tables.peers.remove(stream.claim.name());
         }
     }
 
@@ -162,6 +136,10 @@ impl<S: DatagramStream> Hub<S> {
         let Ok((info, message)) = wire::decode(datagram) else {
             return self.edge.counters.record_drop(DropReason::Malformed);
         };
+        let notice = match message {
+            Message::Probe(notice) => notice,
+            _ => None,
+        };
         let (flow, packet) = match message {
             Message::Packet(packet) => {
                 let has_flow = !packet.headers.is_later_fragment();
@@ -169,18 +147,18 @@ impl<S: DatagramStream> Hub<S> {
                 (flow, Some(packet))
             }
             Message::Binding(flow) => (Some(flow), None),
-            Message::Probe => (None, None),
+            Message::Probe(_) => (None, None),
         };
         {
             // This precedes the write, so that the answer finds its stream.
             let streams = &mut stream.peer.lock().streams;
-            streams.record_datagram(now, stream.number, info);
+            streams.record_datagram(now, stream.number, info, notice);
             if let Some(flow) = flow {
                 streams.bind_flow(stream.number, flow);
             }
         }
-        if let Some(packet) = packet {
-            match self.check_addresses(&stream.name, &packet) {
+        if let Some(mut packet) = packet {
+            match self.check_addresses(&stream.claim, &mut packet) {
                 Ok(()) => self.edge.deliver_packet(&packet, device),
                 Err(reason) => self.edge.counters.record_drop(reason),
             }
@@ -210,7 +188,7 @@ impl<S: DatagramStream> Hub<S> {
             downlink_fragments,
         } = &mut *peer.lock();
         downlink_fragments.resolve(now, packet, &self.edge.counters, |packet| {
-            if let Some(packet) = streams.send_packet(now, packet) {
+            if let Some(packet) = streams.send_packet(now, packet, &self.edge.counters) {
                 (self.edge).refuse_packet(now, &packet, Refusal::Unreachable, device);
             }
         });
@@ -220,7 +198,7 @@ impl<S: DatagramStream> Hub<S> {
     pub fn handle_timeout(&self, now: Instant) {
         for peer in self.list_peers() {
             let mut peer = peer.lock();
-            peer.streams.handle_timeout(now);
+            peer.streams.handle_timeout(now, &self.edge.counters);
             peer.downlink_fragments.remove_old(now, &self.edge.counters);
         }
     }
@@ -239,15 +217,36 @@ impl<S: DatagramStream> Hub<S> {
         self.tables.read().peers.values().cloned().collect()
     }
 
-    fn check_addresses(&self, name: &Arc<str>, packet: &Packet) -> Result<(), DropReason> {
-        if self.tables.read().addresses.find_owner(packet.source()) != Some(name) {
+    fn list_carried_networks(&self, claim: &Claim) -> impl Iterator<Item = IpNet> {
+        let allowed = &self.options.vehicle_networks;
+        (claim.networks.iter().copied())
+            .filter(|network| allowed.iter().any(|each| each.contains(network)))
+    }
+
+    fn may_use_address(&self, claim: &SessionClaim, address: IpAddr) -> bool {
+        claim.has_address(address)
+            && self.tables.read().addresses.find_owner(address) == Some(claim.name())
+    }
+
+    fn check_addresses(&self, claim: &SessionClaim, packet: &mut Packet) -> Result<(), DropReason> {
+        let quote = match packet.headers.transport {
+            Transport::IcmpError(quote) => Some(quote),
+            _ => None,
+        };
+        // A router inside the vehicle may have only an address of a transfer network.
+        if quote.is_some() && !self.may_use_address(claim, packet.source()) {
+            packet.replace_error_source();
+        }
+        if !self.may_use_address(claim, packet.source())
+            || quote.is_some_and(|quote| !self.may_use_address(claim, quote.destination))
+        {
             return Err(DropReason::ForbiddenSource);
         }
         let destination = packet.destination();
         let is_allowed = is_within(&self.options.routes, destination)
             && !is_within(&self.options.vehicle_networks, destination)
             && !is_link_scoped(destination)
-            && !matches!(packet.headers.transport, Transport::IcmpError(quoted) if quoted != destination);
+            && quote.is_none_or(|quote| quote.source == destination);
         is_allowed
             .then_some(())
             .ok_or(DropReason::ForbiddenDestination)

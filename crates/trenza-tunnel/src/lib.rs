@@ -23,10 +23,10 @@ mod wire;
 
 pub use device::DeviceQueue;
 pub use driver::{HubSession, HubTunnel, VehicleTunnel};
-pub use hub::{Claim, Hub, HubStream};
+pub use hub::{Claim, Hub, HubStream, SessionClaim};
 pub use io::{DatagramStream, HubId, PacketWriter, StreamKey, StreamOpener};
 pub use ipnet::IpNet;
 pub use options::{FlowPattern, HubOptions, MAX_HUB_COUNT, MTU, Protocol, Rule, VehicleOptions};
 pub use packet::VIRTIO_HEADER_LENGTH;
 pub use stats::{DropCounts, Stats, Traffic};
-pub use vehicle::{RealtimeStatus, Vehicle};
+pub use vehicle::{Listener, RealtimeStatus, ServiceFault, Vehicle};

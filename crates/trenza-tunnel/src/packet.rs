@@ -10,7 +10,7 @@ pub(crate) mod reset;
 
 use std::net::IpAddr;
 
-pub(crate) use self::headers::{Headers, Transport};
+pub(crate) use self::headers::{Headers, Tcp, Transport};
 use crate::flow::{Direction, FlowKey};
 use crate::options::MTU;
 
@@ -169,6 +169,12 @@ impl<'a> Packet<'a> {
                 self.headers.payload_length as u32 + flag_count,
             )
         })
+    }
+
+    /// Whether it starts a connection or is a ping, whose sender is better served by a refusal than by a wait.
+    pub fn is_opening(&self) -> bool {
+        self.headers.transport == Transport::EchoRequest
+            || self.headers.get_tcp().is_some_and(|tcp| tcp.is_opening)
     }
 
     /// The packets that this one stands for.

@@ -1,7 +1,8 @@
 //! The entry of one stream: which packets it takes, and what it knows of those that it holds.
 //!
 //! Invariant: `held` lists the datagrams that are neither confirmed nor expired, in order. A packet is
-//! dropped only on entry, so an outage keeps a TCP flow's oldest segments.
+//! dropped only on entry, so an outage keeps a TCP flow's oldest segments. Only the budget that the resumable
+//! streams of a class share limits what it holds.
 
 mod codel;
 
@@ -18,16 +19,12 @@ use crate::flow::{Direction, FlowKey};
 use crate::io::DatagramStream;
 use crate::options::MTU;
 use crate::packet::{OwnedPacket, Packet};
-use crate::wire::StreamInfo;
+use crate::wire::{Notice, StreamInfo};
 
 /// An older packet does not continue on another stream.
 pub(crate) const MAX_LAST_PACKET_AGE: Duration = Duration::from_secs(5);
 /// A flow with fewer bytes in the tunnel gets no congestion signal, since it could not slow down.
 const MIN_SIGNAL_BYTES: usize = 4 * MTU as usize;
-/// The limit of a shared stream. The budget of the resumable streams limits the others.
-const MAX_SHARED_BYTES: usize = 256 << 10;
-/// The limit on the datagrams of any stream.
-const MAX_HELD_COUNT: usize = 16 << 10;
 /// A wait for a confirmation that exceeds CoDel's target by this is a stall. Reports are 125 ms apart.
 const STALL_MARGIN: Duration = Duration::from_millis(200);
 /// An older original does not stand in for its retransmission, because it would expire much sooner.
@@ -165,8 +162,17 @@ impl<S: DatagramStream> Queue<S> {
         self.write_datagram(now, &self.get_info(path).encode_binding(flow), 0, (0, 0));
     }
 
-    pub fn send_probe(&mut self, now: Instant, path: &PathState) {
-        self.write_datagram(now, &self.get_info(path).encode_probe(), 0, (0, 0));
+    /// Makes the hub send nothing more on this stream, until that carries another packet or binding.
+    pub fn send_release(&mut self, now: Instant, path: &PathState) {
+        let info = StreamInfo {
+            is_dedicated: true,
+            ..self.get_info(path)
+        };
+        self.write_datagram(now, &info.encode_binding(&FlowKey::NONE), 0, (0, 0));
+    }
+
+    pub fn send_probe(&mut self, now: Instant, path: &PathState, notice: Option<Notice>) {
+        self.write_datagram(now, &self.get_info(path).encode_probe(notice), 0, (0, 0));
     }
 
     /// Forgets what has been confirmed or has expired, and measures the delay.
@@ -247,11 +253,6 @@ impl<S: DatagramStream> Queue<S> {
         packet_count: u16,
         sequence: (u32, u32),
     ) -> bool {
-        if self.held.len() >= MAX_HELD_COUNT
-            || !self.is_dedicated && self.held_bytes >= MAX_SHARED_BYTES
-        {
-            return false;
-        }
         let Some(end_offset) = self.stream.send(now, datagram) else {
             return false;
         };

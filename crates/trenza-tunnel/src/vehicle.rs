@@ -1,39 +1,51 @@
 //! The vehicle's end of a tunnel, without I/O.
 
+mod connections;
+mod feed;
 mod filter;
-mod openings;
 mod pool;
+mod probes;
 mod repeats;
 mod uplink;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use trenza_proto::Instant;
+use trenza_proto::{Class, Instant};
 
-use self::filter::Filter;
+pub use self::connections::Listener;
+pub use self::feed::ServiceFault;
+use self::filter::{Filter, Verdict};
 use self::pool::Context;
+use self::probes::{Probes, is_probe_refusal};
 pub use self::uplink::RealtimeStatus;
 use self::uplink::Uplink;
-use crate::counters::DropReason;
+use crate::counters::{Counters, DropReason};
 use crate::edge::Edge;
-use crate::flow::{Direction, FlowKey, is_within};
+use crate::flow::{Direction, is_within};
 use crate::fragments::Fragments;
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::VehicleOptions;
 use crate::packet::reset::build_reset;
-use crate::packet::{OwnedPacket, Packet};
+use crate::packet::{OwnedPacket, Packet, Transport, VIRTIO_HEADER_LENGTH};
 use crate::stats::Stats;
 use crate::wire::{self, Message};
 
 /// The vehicle's end. It opens every stream, classifies the flows and filters what the hubs send.
 pub struct Vehicle<O: StreamOpener> {
+    flows: Flows<O>,
+    counters: Arc<Counters>,
+    outbound_fragments: Fragments,
+    inbound_fragments: Fragments,
+}
+
+/// What handles the packets whose transport header is known.
+struct Flows<O: StreamOpener> {
     options: VehicleOptions,
     edge: Edge,
     filter: Filter,
+    probes: Probes,
     uplink: Uplink<O>,
-    outbound_fragments: Fragments,
-    inbound_fragments: Fragments,
 }
 
 impl<O: StreamOpener> Vehicle<O> {
@@ -43,7 +55,8 @@ impl<O: StreamOpener> Vehicle<O> {
     /// An end without hubs.
     pub fn new(options: VehicleOptions, opener: O) -> Self {
         let edge = Edge::default();
-        Self {
+        let counters = Arc::clone(&edge.counters);
+        let flows = Flows {
             uplink: Uplink::new(Context {
                 opener,
                 rules: options.rules.clone(),
@@ -51,10 +64,17 @@ impl<O: StreamOpener> Vehicle<O> {
                 next_stream_number: 0,
                 realtime_bytes: 0,
                 realtime_wait_time: None,
+                feed: Default::default(),
+                stall_times: Default::default(),
             }),
             options,
             edge,
             filter: Filter::default(),
+            probes: Probes::default(),
+        };
+        Self {
+            flows,
+            counters,
             outbound_fragments: Fragments::default(),
             inbound_fragments: Fragments::default(),
         }
@@ -62,36 +82,56 @@ impl<O: StreamOpener> Vehicle<O> {
 
     /// The opener that was passed to [`new`](Self::new).
     pub fn opener_mut(&mut self) -> &mut O {
-        &mut self.uplink.context.opener
+        &mut self.flows.uplink.context.opener
     }
 
     /// Replaces the options. Flows take their new class, and only those that are no longer allowed end. A TCP
-    /// connection is reset at once if it has a stream, and otherwise at its next segment.
+    /// connection is reset at once, or at its next segment if it has had none since the start.
     pub fn set_options(
         &mut self,
         now: Instant,
         options: VehicleOptions,
         device: &mut impl PacketWriter,
     ) {
-        self.filter.withdraw_unlisted(&options.inbound);
-        self.uplink.context.rules = options.rules.clone();
-        let is_allowed = |flow: &FlowKey| {
-            is_within(&options.routes, flow.remote.0) && !self.filter.is_withdrawn(flow)
-        };
-        for reset in self.uplink.review_flows(is_allowed) {
-            send_reset(now, reset, &mut self.uplink, &self.edge, device);
+        let Flows { filter, uplink, .. } = &mut self.flows;
+        let resets = filter.connections.withdraw_connections(&options);
+        uplink.context.rules = options.rules.clone();
+        uplink.review_flows(|flow| filter.connections.is_withdrawn(flow));
+        for reset in resets {
+            self.flows.send_reset(now, reset, device);
         }
-        self.options = options;
+        self.flows.options = options;
+    }
+
+    /// Takes what [`take_changed_listeners`](Self::take_changed_listeners) has returned to an earlier process, so
+    /// that the connections which the backend opened then end with their entry in `inbound`.
+    pub fn restore_listeners(&mut self, listeners: &[Listener]) {
+        self.flows.filter.connections.restore_listeners(listeners);
+    }
+
+    /// The ports that have accepted a connection from the backend, if they have changed since the last call.
+    pub fn take_changed_listeners(&mut self) -> Option<Vec<Listener>> {
+        self.flows.filter.connections.take_changed_listeners()
     }
 
     /// Sets the hubs that have issued a session, best first. The streams to any other are reset.
     pub fn set_hubs(&mut self, now: Instant, hubs: &[HubId]) {
-        self.uplink.set_hubs(now, hubs);
+        self.flows.uplink.set_hubs(now, hubs);
     }
 
     /// Sets the RTT of the slowest link in use, from which the queues of both ends get their length.
     pub fn set_rtt(&mut self, rtt: Duration) {
-        self.uplink.set_rtt(rtt);
+        self.flows.uplink.set_rtt(rtt);
+    }
+
+    /// Sets the classes that no working link carries. The tunnel's own messages use another, and after 15 s their
+    /// new connections are refused.
+    pub fn set_stalled_classes(&mut self, now: Instant, classes: &[Class]) {
+        self.flows.uplink.set_stalled_classes(now, classes);
+    }
+
+    pub(crate) fn edge(&self) -> &Edge {
+        &self.flows.edge
     }
 
     /// Takes the result of one read of the device, which starts with a `virtio_net_hdr`.
@@ -101,21 +141,14 @@ impl<O: StreamOpener> Vehicle<O> {
         input: &mut [u8],
         device: &mut impl PacketWriter,
     ) {
-        let Some(packet) = self.edge.admit_input(now, input, device) else {
+        let Some(packet) = self.flows.edge.admit_input(now, input, device) else {
             return;
         };
-        let counters = &self.edge.counters;
-        if !is_within(&self.options.routes, packet.destination()) {
-            return counters.record_drop(DropReason::ForbiddenDestination);
+        if !is_within(&self.flows.options.routes, packet.destination()) {
+            return self.counters.record_drop(DropReason::ForbiddenDestination);
         }
-        (self.outbound_fragments).resolve(now, packet, counters, |packet| {
-            if let Err(reason) = self.filter.check_outbound(now, &packet) {
-                if let Some(reset) = answer_withdrawn(&self.filter, &packet, Direction::Uplink) {
-                    send_reset(now, reset, &mut self.uplink, &self.edge, device);
-                }
-                return counters.record_drop(reason);
-            }
-            self.uplink.send_packet(now, packet, &self.edge, device);
+        (self.outbound_fragments).resolve(now, packet, &self.counters, |packet| {
+            self.flows.handle_outbound(now, packet, device)
         });
     }
 
@@ -127,78 +160,130 @@ impl<O: StreamOpener> Vehicle<O> {
         datagram: &mut [u8],
         device: &mut impl PacketWriter,
     ) {
-        let counters = &self.edge.counters;
         let Ok((_, Message::Packet(packet))) = wire::decode(datagram) else {
-            return counters.record_drop(DropReason::Malformed);
+            return self.counters.record_drop(DropReason::Malformed);
         };
-        (self.inbound_fragments).resolve(now, packet, counters, |packet| {
-            if let Err(reason) = self.filter.check_inbound(now, &packet, &self.options) {
-                if let Some(reset) = answer_withdrawn(&self.filter, &packet, Direction::Downlink) {
-                    send_reset(now, reset, &mut self.uplink, &self.edge, device);
-                }
-                return counters.record_drop(reason);
-            }
-            self.edge.deliver_packet(&packet, device);
-            self.uplink.record_inbound(now, key, &packet);
+        (self.inbound_fragments).resolve(now, packet, &self.counters, |packet| {
+            self.flows.handle_inbound(now, key, packet, device)
         });
     }
 
     /// Forgets a stream that has failed. Its flow gets another one.
     pub fn handle_stream_end(&mut self, now: Instant, key: StreamKey) {
-        self.uplink.remove_stream(now, key);
+        self.flows.uplink.remove_stream(now, key);
     }
 
     /// Does all work that depends on time. Also call it when the opener has a new session.
     pub fn handle_timeout(&mut self, now: Instant, device: &mut impl PacketWriter) {
-        self.filter.remove_expired(now);
-        self.outbound_fragments.remove_old(now, &self.edge.counters);
-        self.inbound_fragments.remove_old(now, &self.edge.counters);
-        self.uplink.handle_timeout(now, &self.edge, device);
+        self.flows.filter.remove_expired(now);
+        self.flows.probes.remove_old(now, &self.counters);
+        self.outbound_fragments.remove_old(now, &self.counters);
+        self.inbound_fragments.remove_old(now, &self.counters);
+        self.flows
+            .uplink
+            .handle_timeout(now, &self.flows.edge, device);
     }
 
-    /// Whether it has a hub, and that has not been silent for long.
+    /// Whether it has a hub, and neither that nor all links have been silent for long.
     pub fn is_up(&self, now: Instant) -> bool {
-        self.uplink.is_up(now)
+        self.flows.uplink.is_up(now)
     }
 
     /// How fresh the vehicle's `Realtime` flows are.
     pub fn get_realtime_status(&self, now: Instant) -> RealtimeStatus {
-        self.uplink.get_realtime_status(now)
+        self.flows.uplink.get_realtime_status(now)
     }
 
     /// The present counters.
     pub fn get_stats(&self) -> Stats {
-        let mut stats = self.edge.counters.take_snapshot();
-        self.uplink.add_stats(&mut stats);
+        let mut stats = self.counters.take_snapshot();
+        self.flows.uplink.add_stats(&mut stats);
         stats
     }
 }
 
-/// The RST for the sender of a `packet` in `direction`, if its flow is withdrawn (RFC 9293 section 3.5.2).
-fn answer_withdrawn(
-    filter: &Filter,
-    packet: &Packet,
-    direction: Direction,
-) -> Option<(Direction, OwnedPacket)> {
-    let flow = packet.get_flow(direction);
-    let tcp =
-        (packet.headers.get_tcp()).filter(|tcp| !tcp.is_reset && filter.is_withdrawn(&flow))?;
-    let reverse = match direction {
-        Direction::Uplink => Direction::Downlink,
-        Direction::Downlink => Direction::Uplink,
-    };
-    Some((reverse, build_reset(&flow, reverse, tcp.acknowledgment?)?))
+impl<O: StreamOpener> Flows<O> {
+    fn handle_outbound(&mut self, now: Instant, packet: Packet, device: &mut impl PacketWriter) {
+        if is_probe_refusal(&packet) {
+            return;
+        }
+        let held_segments = self.probes.take_segments(&packet);
+        match self.filter.check_outbound(now, &packet, &self.options) {
+            Verdict::Pass => self.uplink.send_packet(now, packet, &self.edge, device),
+            _ => self.reset_sender(now, &packet, Direction::Uplink, device),
+        }
+        for (key, mut segment) in held_segments {
+            self.handle_inbound(now, key, segment.as_packet(), device);
+        }
+    }
+
+    fn handle_inbound(
+        &mut self,
+        now: Instant,
+        key: StreamKey,
+        mut packet: Packet,
+        device: &mut impl PacketWriter,
+    ) {
+        let counters = &self.edge.counters;
+        match self.filter.check_inbound(now, &packet, &self.options) {
+            Verdict::Pass => {
+                // `rp_filter` would drop the error, on which path MTU discovery depends. A traceroute needs its source.
+                if is_ipv4_unreachable(&packet) && !is_within(&self.options.routes, packet.source())
+                {
+                    packet.replace_error_source();
+                }
+                self.edge.deliver_packet(&packet, device);
+                self.uplink.record_inbound(now, key, &packet);
+            }
+            Verdict::Drop(reason) => counters.record_drop(reason),
+            Verdict::Reset => self.reset_sender(now, &packet, Direction::Downlink, device),
+            Verdict::Probe => {
+                if let Some(mut probe) = self.probes.hold_segment(now, key, &packet, counters) {
+                    device.write_packet(&[0; VIRTIO_HEADER_LENGTH], probe.as_packet().bytes());
+                }
+            }
+        }
+    }
+
+    /// Drops a `packet` in `direction`, and answers it with a RST (RFC 9293 section 3.5.2).
+    fn reset_sender(
+        &mut self,
+        now: Instant,
+        packet: &Packet,
+        direction: Direction,
+        device: &mut impl PacketWriter,
+    ) {
+        self.edge.counters.record_drop(DropReason::Filtered);
+        let reverse = match direction {
+            Direction::Uplink => Direction::Downlink,
+            Direction::Downlink => Direction::Uplink,
+        };
+        if let Some(tcp) = packet.headers.get_tcp().filter(|tcp| !tcp.is_reset)
+            && let Some(sequence) = tcp.acknowledgment
+            && let Some(reset) = build_reset(&packet.get_flow(direction), reverse, sequence)
+        {
+            self.send_reset(now, (reverse, reset), device);
+        }
+    }
+
+    fn send_reset(
+        &mut self,
+        now: Instant,
+        (direction, mut reset): (Direction, OwnedPacket),
+        device: &mut impl PacketWriter,
+    ) {
+        match direction {
+            Direction::Uplink => {
+                (self.uplink).send_packet(now, reset.as_packet(), &self.edge, device)
+            }
+            Direction::Downlink => self.edge.deliver_packet(&reset.as_packet(), device),
+        }
+    }
 }
 
-fn send_reset<O: StreamOpener>(
-    now: Instant,
-    (direction, mut reset): (Direction, OwnedPacket),
-    uplink: &mut Uplink<O>,
-    edge: &Edge,
-    device: &mut impl PacketWriter,
-) {
-    match direction {
-        Direction::Uplink => uplink.send_packet(now, reset.as_packet(), edge, device),
-        Direction::Downlink => edge.deliver_packet(&reset.as_packet(), device),
-    }
+fn is_ipv4_unreachable(packet: &Packet) -> bool {
+    matches!(packet.headers.transport, Transport::IcmpError(_))
+        && packet.source().is_ipv4()
+        && packet.bytes().get(packet.headers.transport_offset)
+            == Some(&etherparse::icmpv4::TYPE_DEST_UNREACH)
 }

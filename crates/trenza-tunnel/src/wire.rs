@@ -3,10 +3,13 @@
 //! Each starts with three bytes: the type (2 bits), whether the stream is dedicated to one flow (1),
 //! whether the checksum is partial (1), the segment size (12), and the vehicle's RTT in units of 8 ms (8).
 //! A packet follows as it is. A binding is the protocol, and then the address in 16 bytes and the port
-//! of the local and of the remote end. A probe has no body.
+//! of the local and of the remote end. A probe's body is empty or a notice, which release 0.5 ignores: a byte with a bit for
+//! each class that no working link carries, and optionally the index of such a class and a binding's body.
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;
+
+use trenza_proto::{Class, ClassSet};
 
 use crate::flow::FlowKey;
 use crate::packet::{HEADROOM, Malformed, Offload, Packet};
@@ -33,7 +36,15 @@ pub(crate) enum Message<'a> {
     /// The hub is to send this flow's packets on this stream, as if one had arrived on it.
     Binding(FlowKey),
     /// Its confirmation shows that the hub is alive.
-    Probe,
+    Probe(Option<Notice>),
+}
+
+/// Tells a hub which classes are stalled while another works, since their own streams cannot.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Notice {
+    pub stalled_classes: ClassSet,
+    /// A flow that has one of them.
+    pub flow: Option<(Class, FlowKey)>,
 }
 
 impl StreamInfo {
@@ -43,19 +54,18 @@ impl StreamInfo {
 
     pub fn encode_binding(self, flow: &FlowKey) -> Vec<u8> {
         let mut datagram = Vec::from(self.encode_header(TYPE_BINDING, Offload::default()));
-        datagram.push(flow.protocol);
-        for (address, port) in [flow.local, flow.remote] {
-            datagram.extend(match address {
-                IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
-                IpAddr::V6(address) => address.octets(),
-            });
-            datagram.extend(port.to_be_bytes());
-        }
+        encode_flow(flow, &mut datagram);
         datagram
     }
 
-    pub fn encode_probe(self) -> [u8; HEADROOM] {
-        self.encode_header(TYPE_PROBE, Offload::default())
+    pub fn encode_probe(self, notice: Option<Notice>) -> Vec<u8> {
+        let mut datagram = Vec::from(self.encode_header(TYPE_PROBE, Offload::default()));
+        datagram.extend(notice.map(|notice| notice.stalled_classes.bits()));
+        if let Some((class, flow)) = notice.and_then(|notice| notice.flow) {
+            datagram.push(class.index() as u8);
+            encode_flow(&flow, &mut datagram);
+        }
+        datagram
     }
 
     fn encode_header(self, message_type: u16, offload: Offload) -> [u8; HEADROOM] {
@@ -89,10 +99,32 @@ pub(crate) fn decode(datagram: &mut [u8]) -> Result<(StreamInfo, Message<'_>), M
             Message::Packet(packet)
         }
         TYPE_BINDING => Message::Binding(decode_flow(&datagram[HEADROOM..]).ok_or(Malformed)?),
-        TYPE_PROBE => Message::Probe,
+        TYPE_PROBE => Message::Probe(decode_notice(&datagram[HEADROOM..])),
         _ => return Err(Malformed),
     };
     Ok((info, message))
+}
+
+fn decode_notice(bytes: &[u8]) -> Option<Notice> {
+    let (bits, rest) = bytes.split_first()?;
+    let flow = (rest.split_first()).and_then(|(index, rest)| {
+        Some((*Class::ALL.get(usize::from(*index))?, decode_flow(rest)?))
+    });
+    Some(Notice {
+        stalled_classes: ClassSet::from_bits(*bits),
+        flow,
+    })
+}
+
+fn encode_flow(flow: &FlowKey, datagram: &mut Vec<u8>) {
+    datagram.push(flow.protocol);
+    for (address, port) in [flow.local, flow.remote] {
+        datagram.extend(match address {
+            IpAddr::V4(address) => address.to_ipv6_mapped().octets(),
+            IpAddr::V6(address) => address.octets(),
+        });
+        datagram.extend(port.to_be_bytes());
+    }
 }
 
 fn decode_flow(bytes: &[u8]) -> Option<FlowKey> {

@@ -1,22 +1,26 @@
 //! The agent's IP tunnel: its sessions with the connectors, and what the feed's report needs of it.
 
+mod listeners;
 mod rtt;
 mod sessions;
+mod stalls;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use trenza::{Class, Endpoint};
 use trenza_tunnel::host::Host;
-use trenza_tunnel::{DeviceQueue, VehicleTunnel};
+use trenza_tunnel::{DeviceQueue, ServiceFault, VehicleTunnel};
 use trenza_wire::control::ServiceState;
 use trenza_wire::status::TunnelStatus;
 
+use self::listeners::ListenerFile;
 use self::sessions::Sessions;
 use super::dialer::{Dialer, Dialers};
 use super::forward::FeedSample;
+use super::links::Links;
 use crate::config::{AgentConfig, AgentTunnel, ClassName};
 use crate::routing::{describe_tunnel, follow_certificate};
 
@@ -25,6 +29,7 @@ pub struct Tunnel {
     dialers: Arc<Dialers>,
     data_path: Arc<VehicleTunnel>,
     sessions: Arc<Sessions>,
+    listener_file: Arc<ListenerFile>,
 }
 
 impl Tunnel {
@@ -33,11 +38,21 @@ impl Tunnel {
         config: &AgentConfig,
         tunnel: &AgentTunnel,
         (host, mut queues): (Arc<Host>, Vec<DeviceQueue>),
-        endpoint: &Endpoint,
+        (endpoint, links): (&Endpoint, &Arc<Links>),
         dialers: &Arc<Dialers>,
     ) -> Result<Self> {
         let queue = queues.pop().context("the tunnel's device has no queue")?;
-        let data_path = Arc::new(VehicleTunnel::start(tunnel.options.clone(), queue));
+        let (listener_file, listeners) = ListenerFile::open(&config.state_directory);
+        let data_path = Arc::new(VehicleTunnel::start(
+            tunnel.options.clone(),
+            &listeners,
+            queue,
+        ));
+        let listener_file = Arc::new(listener_file);
+        tokio::spawn({
+            let (file, data_path) = (Arc::clone(&listener_file), Arc::clone(&data_path));
+            async move { file.follow_tunnel(&data_path).await }
+        });
         tokio::spawn(rtt::follow_links(endpoint.clone(), Arc::clone(&data_path)));
         tokio::spawn(follow_certificate(
             Arc::downgrade(&host),
@@ -48,8 +63,15 @@ impl Tunnel {
             dialers: Arc::clone(dialers),
             sessions: Sessions::new(&data_path),
             data_path,
+            listener_file,
         };
         running.dial_classes(config, tunnel);
+        tokio::spawn(stalls::follow_classes(
+            endpoint.clone(),
+            Arc::clone(links),
+            Arc::clone(&running.sessions),
+            Arc::clone(&running.data_path),
+        ));
         Ok(running)
     }
 
@@ -82,7 +104,12 @@ impl Tunnel {
     /// Resets the streams, and waits until the connectors know it.
     pub async fn stop(&self) {
         let clients = self.sessions.stop();
-        join_all(clients.iter().map(|client| client.deliver_resets())).await;
+        let deliver_resets = join_all(clients.iter().map(|client| client.deliver_resets()));
+        join(
+            deliver_resets,
+            self.listener_file.save_change(&self.data_path),
+        )
+        .await;
     }
 
     pub fn get_status(&self) -> TunnelStatus {
@@ -92,7 +119,7 @@ impl Tunnel {
         }
     }
 
-    /// Whether a connector has issued a session, and has not been silent for long.
+    /// Whether a connector has issued a session, and neither it nor all links have been silent for long.
     pub fn is_up(&self) -> bool {
         self.data_path.is_up()
     }
@@ -108,14 +135,30 @@ impl Tunnel {
             .clone();
         let is_connected = connection.is_some_and(|connection| !connection.is_stalled());
         let lacks_connector = is_connected && status.age > Duration::ZERO && !self.is_up();
+        let (service_state, error) = match status.fault {
+            _ if lacks_connector => (
+                ServiceState::Unverified,
+                Some("no connector answers".into()),
+            ),
+            Some((_, ServiceFault::Blocked)) => (ServiceState::Blocked, None),
+            Some((service, ServiceFault::Refused)) => (
+                ServiceState::Unverified,
+                Some(format!("{service} refuses or resets the feed")),
+            ),
+            Some((service, ServiceFault::Silent)) => (
+                ServiceState::Unverified,
+                Some(format!("{service} does not acknowledge the feed")),
+            ),
+            // An acknowledgment shows only that the service's host has the bytes.
+            None => (ServiceState::Unverified, None),
+        };
         (status != Default::default()).then(|| FeedSample {
             age: status.age,
             sent_bytes: status.sent_bytes,
             is_connected,
-            error: lacks_connector.then(|| "tunnel: no connector answers".into()),
+            error: error.map(|error: String| format!("tunnel: {error}")),
             warning: None,
-            // The flows' own TCP runs end to end, so the agent cannot see whether a service reads.
-            service_state: ServiceState::Unverified,
+            service_state,
             is_active: status.age > Duration::ZERO,
         })
     }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use trenza::resumable::{Accepted, Receiver, Sender};
 use trenza::{Class, Connection};
 use trenza_forward::service::{Origin, PlainStreams, export_states};
+use trenza_tunnel::SessionClaim;
 use trenza_wire::connector::{
     Announcement, GatewayRequest, HEARTBEAT_INTERVAL, MAX_MESSAGE_LENGTH, RelayHeader,
     WAN_CONGESTION, WatchOptions,
@@ -174,7 +175,10 @@ async fn accept_pipe(
     match (acceptor.accept_quic(owner, label, stream.send, stream.receive)).await? {
         Accepted::Session => {}
         Accepted::Attachment { id } => {
-            drop(credential.authorize_session(Some(id.session)));
+            let grant = credential.authorize_session(Some(id.session));
+            if let Some(tunnel) = tunnel {
+                tunnel.apply_grant(id.session, &grant, credential);
+            }
             context.waiting_streams.start_stream(context, id);
         }
         Accepted::Stream { mut sender, .. } if context.stop_records.is_stopped() => {
@@ -195,7 +199,8 @@ async fn accept_pipe(
             // A task of its own is smaller than the one that has read the header.
             match tunnel {
                 Some(tunnel) => {
-                    spawn_tunnel_stream(Arc::clone(tunnel), request, (sender, receiver))
+                    let claim = tunnel.apply_grant(id.session, &request.grant, credential);
+                    spawn_tunnel_stream(Arc::clone(tunnel), claim, request, (sender, receiver))
                 }
                 None => (context.streams).spawn_relay(request, None, (sender, receiver)),
             }
@@ -205,7 +210,12 @@ async fn accept_pipe(
 }
 
 /// An upgrade or a stop resets such a stream, and its flows continue on a new one.
-fn spawn_tunnel_stream(tunnel: Arc<Tunnel>, request: StreamRequest, halves: (Sender, Receiver)) {
+fn spawn_tunnel_stream(
+    tunnel: Arc<Tunnel>,
+    claim: Arc<SessionClaim>,
+    request: StreamRequest,
+    halves: (Sender, Receiver),
+) {
     let StreamRequest {
         origin,
         grant,
@@ -216,7 +226,7 @@ fn spawn_tunnel_stream(tunnel: Arc<Tunnel>, request: StreamRequest, halves: (Sen
         tokio::select! {
             biased;
             _ = grant.wait_for_revocation() => {}
-            () = tunnel.serve_stream(&origin.vehicle.name, origin.class.into(), kind, halves) => {}
+            () = tunnel.serve_stream(&claim, origin.class.into(), kind, halves) => {}
         }
     }));
 }

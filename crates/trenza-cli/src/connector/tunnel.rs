@@ -1,46 +1,63 @@
-//! The connector's IP tunnel: its device, and the networks that the vehicles' certificates claim.
+//! The connector's IP tunnel: its device, and the networks that each session's certificate grants.
+
+mod claims;
 
 use std::collections::HashMap;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::watch;
 use tracing::debug;
-use trenza::resumable::{Receiver, Sender, StreamKind};
+use trenza::resumable::{Receiver, Sender, SessionId, StreamKind};
 use trenza::{Class, PeerIdentity};
 use trenza_pki::NetworkClaim;
 use trenza_proto::tls::PeerVerifier;
 use trenza_tunnel::host::Host;
-use trenza_tunnel::{Claim, HubTunnel};
+use trenza_tunnel::{Claim, HubTunnel, SessionClaim};
 use trenza_wire::protocol::Refusal;
 use trenza_wire::status::TunnelStatus;
 
+use self::claims::Claims;
+use super::authorization::{Credential, Grant};
 use crate::config::ConnectorTunnel;
 use crate::routing::{ClaimWarnings, describe_tunnel, start_connector_host};
 
-/// How often the certificates of absent vehicles are checked for their expiry.
-const CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// How often expired certificates are noticed, and ended sessions removed.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The vehicle's name and its session.
+type SessionKey = (Arc<str>, SessionId);
 
 pub struct Tunnel {
     pub host: Arc<Host>,
     pub data_path: HubTunnel,
-    /// The certificates behind the data path's claims.
-    identities: Mutex<HashMap<Arc<str>, PeerIdentity>>,
+    claims: Claims,
+    sessions: Mutex<HashMap<SessionKey, Weak<SessionClaim>>>,
     claim_warnings: ClaimWarnings,
 }
 
 impl Tunnel {
     /// Creates the device, with a queue for each worker, and its routes. `path` is the configuration file.
-    pub fn start(config: &ConnectorTunnel, worker_count: usize, path: &Path) -> Result<Arc<Self>> {
+    pub fn start(
+        config: &ConnectorTunnel,
+        worker_count: usize,
+        state_directory: &Path,
+        path: &Path,
+    ) -> Result<Arc<Self>> {
         let (host, queues) = start_connector_host(config, worker_count, path)?;
-        Ok(Arc::new(Self {
+        let data_path = HubTunnel::start(config.options.clone(), queues)?;
+        let tunnel = Arc::new(Self {
             host,
-            data_path: HubTunnel::start(config.options.clone(), queues)?,
-            identities: Mutex::default(),
+            claims: Claims::open(state_directory, &data_path),
+            data_path,
+            sessions: Mutex::default(),
             claim_warnings: ClaimWarnings::new(config.options.vehicle_networks.clone()),
-        }))
+        });
+        let saver = Arc::clone(&tunnel);
+        tokio::spawn(async move { saver.claims.save_changes().await });
+        Ok(tunnel)
     }
 
     pub fn get_status(&self) -> TunnelStatus {
@@ -49,27 +66,50 @@ impl Tunnel {
         status
     }
 
-    /// Takes the networks of a verified certificate. Each attachment brings one, so a renewal applies
-    /// to the open streams too.
+    /// Takes the networks of a verified certificate from the vehicles with an earlier one.
     pub fn record_certificate(&self, identity: &PeerIdentity) -> Result<()> {
-        let certificate = NetworkClaim::from_identity(identity)?;
-        let claim = Claim {
-            name: certificate.name().into(),
-            networks: certificate.networks().to_vec(),
-            issue_time: certificate.not_before().as_secs(),
-        };
-        let (name, mut identities) = (Arc::clone(&claim.name), self.identities.lock().unwrap());
-        if self.data_path.record_claim(claim) {
-            self.claim_warnings.record_claim(&certificate);
-            identities.insert(name, identity.clone());
-        }
+        let claim = NetworkClaim::from_identity(identity)?;
+        (self.claims).record_certificate(identity, &claim, &self.data_path);
+        self.claim_warnings.record_claim(&claim);
         Ok(())
     }
 
-    /// Serves a stream of the vehicle `name` until it ends.
+    /// Gives the streams of `session` the networks of the certificate that its `grant` has at present. Each attachment
+    /// brings one, so a renewal applies to the open streams too. If the grant takes the one that is `attached` for
+    /// late, the vehicle may instead have returned to it, so both count until the next attachment.
+    pub fn apply_grant(
+        &self,
+        session: SessionId,
+        grant: &Grant,
+        attached: &Credential,
+    ) -> Arc<SessionClaim> {
+        // The lock orders two attachments with different certificates.
+        let (mut sessions, present) = (self.sessions.lock().unwrap(), grant.get_credential());
+        let read_claim =
+            |credential: &Credential| NetworkClaim::from_identity(credential.identity()).ok();
+        let late = (!std::ptr::eq(&*present, attached)).then(|| read_claim(attached));
+        let claims = Vec::from_iter(read_claim(&present).into_iter().chain(late.flatten()));
+        let claim = Claim {
+            name: present.identity().name().into(),
+            networks: Vec::from_iter(claims.iter().flat_map(NetworkClaim::networks).copied()),
+            issue_time: claims.first().map_or(0, |each| each.not_before().as_secs()),
+        };
+        let entry = sessions
+            .entry((Arc::clone(&claim.name), session))
+            .or_default();
+        if let Some(existing) = entry.upgrade() {
+            existing.set_networks(claim.networks);
+            return existing;
+        }
+        let created = SessionClaim::new(claim);
+        *entry = Arc::downgrade(&created);
+        created
+    }
+
+    /// Serves a stream of the session with `claim` until it ends.
     pub async fn serve_stream(
         &self,
-        name: &str,
+        claim: &Arc<SessionClaim>,
         class: Class,
         kind: StreamKind,
         (mut sender, receiver): (Sender, Receiver),
@@ -77,47 +117,30 @@ impl Tunnel {
         let StreamKind::Datagrams(expiry) = kind else {
             return sender.reset(Refusal::InvalidRequest as u64);
         };
-        let (name, options) = (Arc::<str>::from(name), (class, expiry));
-        if let Err(error) = (self
-            .data_path
-            .serve_stream(&name, options, sender, receiver))
-        .await
-        {
-            debug!(vehicle = &*name, %error, "a stream of the tunnel has ended");
+        let stream = (self.data_path).serve_stream(claim, (class, expiry), sender, receiver);
+        if let Err(error) = stream.await {
+            debug!(?claim, %error, "a stream of the tunnel has ended");
         }
     }
 
-    /// Frees the addresses of absent vehicles whose certificates have expired or been revoked.
+    /// Frees the addresses of certificates that have expired or been revoked.
     pub async fn follow_verifier(self: Arc<Self>, mut verifiers: watch::Receiver<PeerVerifier>) {
         loop {
-            if let Ok(Err(_)) = tokio::time::timeout(CHECK_INTERVAL, verifiers.changed()).await {
-                return;
-            }
-            // The streams of a vehicle that this verifier revokes take a moment to end.
-            for delay in [Duration::from_secs(1), Duration::from_secs(10)] {
-                tokio::time::sleep(delay).await;
-                let (tunnel, verifier) = (Arc::clone(&self), verifiers.borrow().clone());
-                let _ = tokio::task::spawn_blocking(move || tunnel.remove_invalid(&verifier)).await;
-            }
-        }
-    }
-
-    fn remove_invalid(&self, verifier: &PeerVerifier) {
-        let Ok(now) = verifier.current_time() else {
-            return;
-        };
-        for name in self.data_path.list_absent_vehicles() {
-            let mut identities = self.identities.lock().unwrap();
-            let verify =
-                |identity: &PeerIdentity| verifier.verify_vehicle(&identity.certificates, now);
-            if identities
-                .get(&name)
-                .is_some_and(|each| verify(each).is_err())
-                && self.data_path.remove_claim(&name)
+            let has_changed = match tokio::time::timeout(CHECK_INTERVAL, verifiers.changed()).await
             {
-                identities.remove(&name);
-                self.claim_warnings.remove_vehicle(&name);
-            }
+                Ok(Err(_)) => return,
+                result => result.is_ok(),
+            };
+            let (tunnel, verifier) = (Arc::clone(&self), verifiers.borrow().clone());
+            let check = move || {
+                (tunnel.sessions.lock().unwrap()).retain(|_, claim| claim.strong_count() > 0);
+                let names =
+                    (tunnel.claims).verify_certificates(&verifier, has_changed, &tunnel.data_path);
+                for name in names.unwrap_or_default() {
+                    tunnel.claim_warnings.remove_vehicle(&name);
+                }
+            };
+            let _ = tokio::task::spawn_blocking(check).await;
         }
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use tracing::error;
 use trenza_tunnel::host::Host;
 use trenza_tunnel::{Stats, Traffic};
-use trenza_wire::status::{PacketTotals, TunnelStatus};
+use trenza_wire::status::{ConnectionState, PacketTotals, TunnelStatus};
 
 use crate::config::InterfaceName;
 
@@ -48,9 +48,14 @@ impl StartFailure {
 
 /// What the fleet view shows of an agent's tunnel that carries nothing, even if it has no `realtime` flow.
 pub fn describe_fault(status: TunnelStatus, uptime: Duration) -> Option<String> {
-    let lacks_session = status.peer_count == 0 && uptime >= SESSION_TIMEOUT;
+    let lacks_session = status.peer_count == 0 && has_gateway(&status) && uptime >= SESSION_TIMEOUT;
     let fault = (status.error).or_else(|| lacks_session.then(|| "no connector answers".into()))?;
     Some(format!("tunnel: {fault}"))
+}
+
+/// Whether any connection of an agent's tunnel has a working link.
+fn has_gateway(status: &TunnelStatus) -> bool {
+    (status.connections.iter()).any(|each| each.state == ConnectionState::Connected)
 }
 
 /// `has_session` is always true on a connector.

@@ -2,12 +2,14 @@
 
 mod call;
 mod changes;
+mod claims;
 mod faults;
 mod guide;
 mod isolation;
 mod leaks;
-mod network;
+pub mod network;
 mod operation;
 mod programs;
 mod routing;
+mod states;
 mod traffic;

@@ -1,13 +1,14 @@
 //! One queue of a TUN device, which outlasts the device's replacement.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, IoSlice, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use tokio::net::unix::pipe;
 use tokio::sync::watch;
 
+use super::QUEUE_LENGTH;
 use crate::io::PacketWriter;
 use crate::packet::VIRTIO_HEADER_LENGTH;
 
@@ -50,6 +51,18 @@ impl DeviceQueue {
                 () = read => {}
                 _ = replacements.changed() => {}
             }
+        }
+    }
+
+    /// Passes the packets that wait now to `handle`.
+    pub(crate) fn drain_packets(&self, mut handle: impl FnMut(&mut [u8])) {
+        let mut buffer = vec![0; BUFFER_LENGTH];
+        // The queueing discipline holds as many as the device.
+        for _ in 0..2 * QUEUE_LENGTH {
+            let Ok(length) = (&*self.0.borrow()).read(&mut buffer) else {
+                return;
+            };
+            handle(&mut buffer[..length.min(BUFFER_LENGTH)]);
         }
     }
 

@@ -9,14 +9,16 @@ use tokio::task::{AbortHandle, JoinSet};
 use trenza::resumable::{Expiry, Receiver, Sender, StreamError};
 use trenza_proto::Class;
 
+use super::pauses::PauseDetector;
 use super::{StreamSender, read_clock, read_datagrams};
 use crate::device::DeviceQueue;
-use crate::hub::{Claim, Hub};
+use crate::hub::{Claim, Hub, SessionClaim};
 use crate::stats::Stats;
 
 /// A running hub. Dropping it stops its tasks.
 pub struct HubTunnel {
     hub: Arc<Hub<StreamSender>>,
+    pauses: Arc<PauseDetector>,
     queues: Vec<DeviceQueue>,
     readers: Mutex<Readers>,
 }
@@ -41,20 +43,23 @@ impl HubTunnel {
             return Err(io::Error::other("a tunnel needs a queue of its device"));
         }
         let (hub, mut tasks) = (Arc::new(Hub::new(options)), JoinSet::new());
+        let pauses = Arc::<PauseDetector>::default();
         let initial = Vec::from_iter(
             queues
                 .iter()
-                .map(|each| tasks.spawn(read_queue(&hub, each))),
+                .map(|each| tasks.spawn(read_queue(&hub, &pauses, each))),
         );
-        let timer_hub = Arc::clone(&hub);
+        let (timer_hub, timer_pauses) = (Arc::clone(&hub), Arc::clone(&pauses));
         tasks.spawn(async move {
             loop {
                 tokio::time::sleep(Hub::<StreamSender>::TICK_INTERVAL).await;
+                timer_pauses.find_pause_end(read_clock());
                 timer_hub.handle_timeout(read_clock());
             }
         });
         Ok(Self {
             hub,
+            pauses,
             queues,
             readers: Mutex::new(Readers {
                 tasks,
@@ -64,37 +69,33 @@ impl HubTunnel {
         })
     }
 
-    /// Serves a stream that the vehicle `name` has opened, until it ends. Dropping the future resets it.
+    /// Serves a stream of the session with `claim`, until it ends. Dropping the future resets it.
     pub async fn serve_stream(
         &self,
-        name: &Arc<str>,
+        claim: &Arc<SessionClaim>,
         (class, expiry): (Class, Expiry),
         sender: Sender,
         mut receiver: Receiver,
     ) -> Result<(), StreamError> {
         let mut queue = self.select_queue();
         let (sender, dropped) = StreamSender::new(sender);
-        let stream = (self.hub).add_stream(read_clock(), name, class, expiry, sender);
+        let stream = (self.hub).add_stream(read_clock(), claim, class, expiry, sender);
         let stream = scopeguard::guard(stream, |stream| self.hub.remove_stream(&stream));
         let handle = |datagram: &mut [u8]| {
             (self.hub).handle_datagram(read_clock(), &stream, datagram, &mut queue);
         };
-        read_datagrams(&mut receiver, dropped, handle).await
+        let limits = (expiry, &*self.pauses, &*self.hub.edge.counters);
+        read_datagrams(&mut receiver, dropped, limits, handle).await
     }
 
-    /// See [`Hub::record_claim`].
-    pub fn record_claim(&self, claim: Claim) -> bool {
-        self.hub.record_claim(claim)
-    }
-
-    /// See [`Hub::list_absent_vehicles`].
-    pub fn list_absent_vehicles(&self) -> Vec<Arc<str>> {
-        self.hub.list_absent_vehicles()
+    /// See [`Hub::add_claim`].
+    pub fn add_claim(&self, claim: &Claim) {
+        self.hub.add_claim(claim)
     }
 
     /// See [`Hub::remove_claim`].
-    pub fn remove_claim(&self, name: &str) -> bool {
-        self.hub.remove_claim(name)
+    pub fn remove_claim(&self, claim: &Claim) {
+        self.hub.remove_claim(claim)
     }
 
     /// The present counters.
@@ -109,7 +110,7 @@ impl HubTunnel {
         if known_index.is_none() && index < self.queues.len() {
             readers.threads.push(thread);
             readers.initial[index].abort();
-            (readers.tasks).spawn(read_queue(&self.hub, &self.queues[index]));
+            (readers.tasks).spawn(read_queue(&self.hub, &self.pauses, &self.queues[index]));
         }
         &self.queues[index % self.queues.len()]
     }
@@ -117,11 +118,16 @@ impl HubTunnel {
 
 fn read_queue(
     hub: &Arc<Hub<StreamSender>>,
+    pauses: &Arc<PauseDetector>,
     queue: &DeviceQueue,
 ) -> impl Future<Output = ()> + use<> {
-    let (hub, queue) = (Arc::clone(hub), queue.clone());
+    let (hub, pauses, queue) = (Arc::clone(hub), Arc::clone(pauses), queue.clone());
     async move {
-        let handle = |input: &mut [u8]| hub.handle_device_input(read_clock(), input, &mut &queue);
-        queue.read_packets(handle).await;
+        let handle = |now, input: &mut [u8], is_stale| {
+            if !(is_stale && hub.edge.expire_input(input)) {
+                hub.handle_device_input(now, input, &mut &queue);
+            }
+        };
+        pauses.read_packets(&queue, handle).await;
     }
 }

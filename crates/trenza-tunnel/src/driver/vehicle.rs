@@ -10,12 +10,13 @@ use tokio::task::JoinSet;
 use trenza::resumable::{Expiry, Session, StreamError, StreamKind};
 use trenza_proto::{Class, Instant};
 
+use super::pauses::PauseDetector;
 use super::{StreamSender, read_clock, read_datagrams};
 use crate::device::DeviceQueue;
 use crate::io::{HubId, StreamKey, StreamOpener};
 use crate::options::VehicleOptions;
 use crate::stats::Stats;
-use crate::vehicle::Vehicle;
+use crate::vehicle::{Listener, Vehicle};
 
 /// The right to open streams of one class to one hub.
 #[derive(Clone, Debug)]
@@ -39,6 +40,7 @@ pub struct VehicleTunnel {
 struct Shared {
     vehicle: Mutex<Vehicle<Opener>>,
     queue: DeviceQueue,
+    pauses: Arc<PauseDetector>,
 }
 
 struct Opener {
@@ -49,28 +51,42 @@ struct Opener {
 }
 
 impl VehicleTunnel {
-    /// Starts reading `queue`, the device's only queue.
-    pub fn start(options: VehicleOptions, queue: DeviceQueue) -> Self {
+    /// Starts reading `queue`, the device's only queue. See [`Vehicle::restore_listeners`] for `listeners`.
+    pub fn start(options: VehicleOptions, listeners: &[Listener], queue: DeviceQueue) -> Self {
         let shared = Arc::new_cyclic(|shared| {
             let opener = Opener {
                 shared: Weak::clone(shared),
                 sessions: Vec::new(),
                 failure_times: HashMap::new(),
             };
-            let vehicle = Mutex::new(Vehicle::new(options, opener));
-            Shared { vehicle, queue }
+            let mut vehicle = Vehicle::new(options, opener);
+            vehicle.restore_listeners(listeners);
+            let vehicle = Mutex::new(vehicle);
+            Shared {
+                vehicle,
+                queue,
+                pauses: Arc::default(),
+            }
         });
         let (mut tasks, reader, timer) = (JoinSet::new(), shared.clone(), shared.clone());
         tasks.spawn(async move {
-            let Shared { vehicle, queue } = &*reader;
-            let handle = |input: &mut [u8]| {
-                (vehicle.lock()).handle_device_input(read_clock(), input, &mut &*queue);
+            let Shared {
+                vehicle,
+                queue,
+                pauses,
+            } = &*reader;
+            let handle = |_, input: &mut [u8], is_stale| {
+                let mut vehicle = vehicle.lock();
+                if !(is_stale && vehicle.edge().expire_input(input)) {
+                    vehicle.handle_device_input(read_clock(), input, &mut &*queue);
+                }
             };
-            queue.read_packets(handle).await;
+            pauses.read_packets(queue, handle).await;
         });
         tasks.spawn(async move {
             loop {
                 tokio::time::sleep(Vehicle::<Opener>::TICK_INTERVAL).await;
+                timer.pauses.find_pause_end(read_clock());
                 (timer.vehicle.lock()).handle_timeout(read_clock(), &mut &timer.queue);
             }
         });
@@ -83,6 +99,11 @@ impl VehicleTunnel {
     /// See [`Vehicle::set_options`].
     pub fn set_options(&self, options: VehicleOptions) {
         (self.shared.vehicle.lock()).set_options(read_clock(), options, &mut &self.shared.queue);
+    }
+
+    /// See [`Vehicle::take_changed_listeners`].
+    pub fn take_changed_listeners(&self) -> Option<Vec<Listener>> {
+        self.shared.vehicle.lock().take_changed_listeners()
     }
 
     /// Replaces the sessions, which list the best hub first. The streams to any other hub are reset.
@@ -111,6 +132,11 @@ impl VehicleTunnel {
     /// See [`Vehicle::set_rtt`].
     pub fn set_rtt(&self, rtt: Duration) {
         self.shared.vehicle.lock().set_rtt(rtt);
+    }
+
+    /// See [`Vehicle::set_stalled_classes`].
+    pub fn set_stalled_classes(&self, classes: &[Class]) {
+        (self.shared.vehicle.lock()).set_stalled_classes(read_clock(), classes);
     }
 
     /// See [`Vehicle::is_up`].
@@ -152,7 +178,15 @@ impl StreamOpener for Opener {
                     vehicle.handle_datagram(read_clock(), key, datagram, &mut &shared.queue);
                 }
             };
-            let result = read_datagrams(&mut receiver, dropped, handle).await;
+            let clone_parts = |shared: Arc<Shared>| {
+                let counters = Arc::clone(&shared.vehicle.lock().edge().counters);
+                (Arc::clone(&shared.pauses), counters)
+            };
+            let Some((pauses, counters)) = shared.upgrade().map(clone_parts) else {
+                return;
+            };
+            let limits = (expiry, &*pauses, &*counters);
+            let result = read_datagrams(&mut receiver, dropped, limits, handle).await;
             let Some(shared) = shared.upgrade() else {
                 return;
             };

@@ -1,13 +1,17 @@
 //! Which vehicle has which address.
 //!
-//! Invariant: an address belongs to the latest certificate that names a network around it, however long
-//! that network's prefix is, and whether or not its vehicle is connected.
+//! Invariant: an address belongs to the vehicle of the latest valid certificate that names a network around it,
+//! however long that network's prefix is, and whether or not the vehicle is connected. A stream may use the
+//! address only if its own certificate names it too.
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use parking_lot::RwLock;
+
+use crate::flow::is_within;
 
 /// What a vehicle's verified certificate says.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -20,46 +24,62 @@ pub struct Claim {
     pub issue_time: u64,
 }
 
+/// The networks of the certificate that the streams of one session use at present.
+#[derive(Debug)]
+pub struct SessionClaim {
+    name: Arc<str>,
+    networks: RwLock<Vec<IpNet>>,
+}
+
+impl SessionClaim {
+    /// For a session whose first certificate says `claim`.
+    pub fn new(claim: Claim) -> Arc<Self> {
+        Arc::new(Self {
+            name: claim.name,
+            networks: RwLock::new(claim.networks),
+        })
+    }
+
+    /// Applies the `networks` of the session's next certificate to its open streams.
+    pub fn set_networks(&self, networks: Vec<IpNet>) {
+        *self.networks.write() = networks;
+    }
+
+    pub(super) fn name(&self) -> &Arc<str> {
+        &self.name
+    }
+
+    pub(super) fn has_address(&self, address: IpAddr) -> bool {
+        is_within(&self.networks.read(), address)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct AddressTable {
-    claims: HashMap<Arc<str>, Claim>,
-    /// The issue time and the name of each claim to a network.
+    /// The issue time and the name of each claim to a network. Equal claims are listed once each.
     claimants: HashMap<IpNet, Vec<(u64, Arc<str>)>>,
     /// How many claimed networks have each address family (true for IPv6) and prefix length.
     length_counts: BTreeMap<(bool, u8), usize>,
 }
 
 impl AddressTable {
-    pub fn get_claim(&self, name: &str) -> Option<&Claim> {
-        self.claims.get(name)
+    pub fn insert_claim(&mut self, claim: &Claim, network: IpNet) {
+        let claimant = (claim.issue_time, Arc::clone(&claim.name));
+        (self.claimants.entry(network.trunc()).or_default()).push(claimant);
+        *self.length_counts.entry(get_length(&network)).or_default() += 1;
     }
 
-    pub fn list_names(&self) -> impl Iterator<Item = &Arc<str>> {
-        self.claims.keys()
-    }
-
-    /// Replaces any claim with the same name.
-    pub fn insert_claim(&mut self, claim: Claim) {
-        self.remove_claim(&claim.name);
-        for network in &claim.networks {
-            let claimant = (claim.issue_time, Arc::clone(&claim.name));
-            (self.claimants.entry(network.trunc()).or_default()).push(claimant);
-            *self.length_counts.entry(get_length(network)).or_default() += 1;
-        }
-        self.claims.insert(Arc::clone(&claim.name), claim);
-    }
-
-    pub fn remove_claim(&mut self, name: &str) {
-        let Some(claim) = self.claims.remove(name) else {
+    pub fn remove_claim(&mut self, claim: &Claim, network: IpNet) {
+        let claimant = (claim.issue_time, Arc::clone(&claim.name));
+        let Some(claimants) = self.claimants.get_mut(&network.trunc()) else {
             return;
         };
-        for network in &claim.networks {
-            let claimants = self.claimants.entry(network.trunc()).or_default();
-            claimants.retain(|(_, other)| *other != claim.name);
-            if claimants.is_empty() {
-                self.claimants.remove(&network.trunc());
-            }
-            *self.length_counts.entry(get_length(network)).or_default() -= 1;
+        if let Some(index) = claimants.iter().position(|other| *other == claimant) {
+            claimants.swap_remove(index);
+            *self.length_counts.entry(get_length(&network)).or_default() -= 1;
+        }
+        if claimants.is_empty() {
+            self.claimants.remove(&network.trunc());
         }
         self.length_counts.retain(|_, count| *count > 0);
     }

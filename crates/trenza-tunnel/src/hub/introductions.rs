@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use trenza_proto::Instant;
 
-use crate::flow::FlowKey;
+use crate::flow::{Direction, FlowKey};
+use crate::packet::Packet;
 
 /// After a burst of [`BURST_COUNT`], introductions are this far apart, which bounds the cost of a port scan.
 const SPACING: Duration = Duration::from_millis(250);
@@ -17,10 +18,14 @@ const BURST_COUNT: u32 = 16;
 /// An introduction or its answer can expire in an outage. The interval between repetitions doubles from this.
 const MIN_REPEAT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REPEAT_INTERVAL: Duration = Duration::from_secs(32);
+/// The longest datagram has this many fragments of 1,280 bytes.
+const MAX_FRAGMENT_COUNT: u32 = 54;
 const MAX_FLOW_COUNT: usize = 128;
 
 struct Introduction {
     flow: FlowKey,
+    /// The identification of the datagram, if that is fragmented.
+    fragment_id: Option<u32>,
     time: Instant,
     repeat_interval: Duration,
 }
@@ -40,9 +45,21 @@ impl Introductions {
         }
     }
 
-    /// Whether the present packet of the unbound `flow` is to introduce it.
-    pub fn try_introduce(&mut self, now: Instant, flow: FlowKey) -> bool {
-        if self.refill_time >= now + SPACING * BURST_COUNT {
+    /// Whether `packet`, whose flow is unbound, is to introduce it. Later fragments follow their first, and delay
+    /// further introductions as if each were one.
+    pub fn try_introduce(&mut self, now: Instant, packet: &Packet) -> bool {
+        let flow = packet.get_flow(Direction::Downlink);
+        let fragment_id = packet.headers.fragment.map(|fragment| fragment.id);
+        if packet.headers.is_later_fragment() {
+            let is_introduced = (self.flows.iter())
+                .any(|each| (each.flow, each.fragment_id) == (flow, fragment_id))
+                && self.refill_time < now + SPACING * (BURST_COUNT + MAX_FRAGMENT_COUNT);
+            if is_introduced {
+                self.refill_time = self.refill_time.max(now) + SPACING;
+            }
+            return is_introduced;
+        }
+        if packet.count_segments() > 1 || self.refill_time >= now + SPACING * BURST_COUNT {
             return false;
         }
         let mut repeat_interval = MIN_REPEAT_INTERVAL;
@@ -58,6 +75,7 @@ impl Introductions {
         }
         self.flows.push_back(Introduction {
             flow,
+            fragment_id,
             time: now,
             repeat_interval,
         });

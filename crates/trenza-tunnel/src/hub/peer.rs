@@ -1,27 +1,33 @@
-//! A hub's streams from one vehicle.
+//! A hub's streams from the vehicles with one name, whose certificates may differ.
 //!
 //! Invariant: a flow is sent on the stream that last carried one of its packets or its binding, and
 //! otherwise on a shared stream (see [`Introductions`]). Each stream remembers a bounded number of flows, so the flows of one
 //! stream cannot displace those of another.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
 
-use trenza_proto::{Class, Instant};
+use hashlink::LinkedHashMap;
+use trenza_proto::{Class, ClassSet, Instant};
 
+use super::SessionClaim;
 use super::introductions::Introductions;
-use crate::flow::{Direction, FlowKey, FlowKind};
+use crate::counters::{Counters, DropReason};
+use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey, FlowKind};
 use crate::io::DatagramStream;
 use crate::packet::Packet;
 use crate::queue::{PathState, Queue};
 use crate::stats::Stats;
-use crate::wire::StreamInfo;
+use crate::wire::{Notice, StreamInfo};
 
 /// The flows that a shared stream remembers.
 const MAX_SHARED_FLOW_COUNT: usize = 128;
+const MAX_STALLED_FLOW_COUNT: usize = 256;
 
 struct Entry<S> {
     queue: Queue<S>,
     kind: FlowKind,
+    claim: Arc<SessionClaim>,
     /// Oldest first. Some may have moved to other streams.
     flows: VecDeque<FlowKey>,
 }
@@ -33,6 +39,12 @@ pub(super) struct PeerStreams<S> {
     flows: HashMap<FlowKey, u64>,
     introductions: Introductions,
     paths: [PathState; Class::ALL.len()],
+    /// The classes that no working link of the vehicle carries while another works, and the unbound flows that have
+    /// one, oldest first. No other class may carry those.
+    stalled_classes: ClassSet,
+    stalled_flows: LinkedHashMap<FlowKey, Class>,
+    /// The first write in another class since the vehicle was last heard.
+    wait_time: Option<Instant>,
 }
 
 impl<S: DatagramStream> PeerStreams<S> {
@@ -43,6 +55,9 @@ impl<S: DatagramStream> PeerStreams<S> {
             flows: HashMap::new(),
             introductions: Introductions::new(),
             paths: Default::default(),
+            stalled_classes: ClassSet::default(),
+            stalled_flows: LinkedHashMap::new(),
+            wait_time: None,
         }
     }
 
@@ -50,10 +65,23 @@ impl<S: DatagramStream> PeerStreams<S> {
         self.entries.is_empty()
     }
 
-    pub fn add_stream(&mut self, queue: Queue<S>, kind: FlowKind) -> u64 {
+    pub fn add_stream(
+        &mut self,
+        queue: Queue<S>,
+        kind: FlowKind,
+        claim: &Arc<SessionClaim>,
+    ) -> u64 {
         self.next_number += 1;
-        let flows = VecDeque::new();
-        (self.entries).insert(self.next_number, Entry { queue, kind, flows });
+        let (flows, claim) = (VecDeque::new(), Arc::clone(claim));
+        (self.entries).insert(
+            self.next_number,
+            Entry {
+                queue,
+                kind,
+                claim,
+                flows,
+            },
+        );
         self.next_number
     }
 
@@ -65,8 +93,24 @@ impl<S: DatagramStream> PeerStreams<S> {
         Some(entry.queue)
     }
 
-    pub fn record_datagram(&mut self, now: Instant, number: u64, info: StreamInfo) {
+    pub fn record_datagram(
+        &mut self,
+        now: Instant,
+        number: u64,
+        info: StreamInfo,
+        notice: Option<Notice>,
+    ) {
+        self.wait_time = None;
+        if let Some(notice) = notice {
+            self.stalled_classes = notice.stalled_classes;
+            self.stalled_flows
+                .extend(notice.flow.map(|(class, flow)| (flow, class)));
+            if self.stalled_flows.len() > MAX_STALLED_FLOW_COUNT {
+                self.stalled_flows.pop_front();
+            }
+        }
         if let Some(entry) = self.entries.get_mut(&number) {
+            self.stalled_classes.remove(entry.queue.class);
             self.paths.iter_mut().for_each(|path| path.rtt = info.rtt);
             entry.queue.is_dedicated = info.is_dedicated;
             let path = &mut self.paths[entry.queue.class.index()];
@@ -78,14 +122,17 @@ impl<S: DatagramStream> PeerStreams<S> {
         let Some(entry) = self.entries.get_mut(&number) else {
             return;
         };
-        if self.flows.insert(flow, number) == Some(number) {
-            return;
+        let is_own = entry.claim.has_address(flow.local.0);
+        if is_own {
+            if self.flows.insert(flow, number) == Some(number) {
+                return;
+            }
+            self.introductions.remove_flow(&flow);
+            entry.flows.retain(|other| *other != flow);
+            entry.flows.push_back(flow);
         }
-        self.introductions.remove_flow(&flow);
-        entry.flows.retain(|other| *other != flow);
-        entry.flows.push_back(flow);
         let limit = match entry.queue.is_dedicated {
-            true => 1,
+            true => usize::from(is_own),
             false => MAX_SHARED_FLOW_COUNT,
         };
         for oldest in entry.flows.drain(..entry.flows.len().saturating_sub(limit)) {
@@ -93,26 +140,48 @@ impl<S: DatagramStream> PeerStreams<S> {
         }
     }
 
-    /// Returns `packet` if the vehicle has no stream for it.
-    pub fn send_packet<'a>(&mut self, now: Instant, packet: Packet<'a>) -> Option<Packet<'a>> {
+    /// Returns `packet` if the vehicle has no stream for it, or if it would open a connection to a silent vehicle.
+    pub fn send_packet<'a>(
+        &mut self,
+        now: Instant,
+        packet: Packet<'a>,
+        counters: &Counters,
+    ) -> Option<Packet<'a>> {
+        if packet.is_opening() && self.is_silent(now) {
+            return Some(packet);
+        }
         let flow = packet.get_flow(Direction::Downlink);
-        let number = (self.flows.get(&flow).copied())
-            .or_else(|| {
-                let number = self.find_default(Class::Realtime, flow.kind())?;
-                (packet.count_segments() == 1 && self.introductions.try_introduce(now, flow))
-                    .then_some(number)
-            })
-            .or_else(|| self.find_default(Class::Standard, flow.kind()));
+        let has_address = |number: &u64| {
+            (self.entries.get(number)).is_some_and(|entry| entry.claim.has_address(flow.local.0))
+        };
+        let bound_number = self.flows.get(&flow).copied().filter(has_address);
+        let stalled_class = bound_number
+            .is_none()
+            .then(|| self.stalled_flows.get(&flow))
+            .flatten();
+        if stalled_class.is_some_and(|class| self.stalled_classes.contains(*class)) {
+            counters.record_drops(DropReason::Expired, packet.count_segments());
+            return None;
+        }
+        let number = bound_number.or_else(|| self.select_default(now, &flow, &packet));
         let Some(entry) = number.and_then(|number| self.entries.get_mut(&number)) else {
             return Some(packet);
         };
         let path = &mut self.paths[entry.queue.class.index()];
         entry.queue.send_packet(now, path, packet);
+        if !self.stalled_classes.contains(entry.queue.class) {
+            let progress_time = self.get_progress_time();
+            self.wait_time = Some(
+                self.wait_time
+                    .filter(|time| *time >= progress_time)
+                    .unwrap_or(now),
+            );
+        }
         None
     }
 
     /// Measures the queues, and lets each overdue RST discard what precedes it.
-    pub fn handle_timeout(&mut self, now: Instant) {
+    pub fn handle_timeout(&mut self, now: Instant, counters: &Counters) {
         let mut aborted = Vec::new();
         for (number, entry) in &mut self.entries {
             let path = &mut self.paths[entry.queue.class.index()];
@@ -125,7 +194,7 @@ impl<S: DatagramStream> PeerStreams<S> {
                 .into_iter()
                 .flat_map(|queue| queue.into_last_packets(now))
             {
-                self.send_packet(now, reset.as_packet());
+                self.send_packet(now, reset.as_packet(), counters);
             }
         }
     }
@@ -138,10 +207,37 @@ impl<S: DatagramStream> PeerStreams<S> {
         }
     }
 
+    fn get_progress_time(&self) -> Instant {
+        (self.paths.iter().map(|path| path.progress_time)).fold(Instant::ZERO, Instant::max)
+    }
+
+    /// A write's own time can equal that of the confirmation which it has found.
+    fn is_silent(&self, now: Instant) -> bool {
+        (self.wait_time)
+            .is_some_and(|time| time >= self.get_progress_time() && now >= time + DOWN_TIMEOUT)
+    }
+
+    /// The stream for a `packet` whose flow's class is unknown.
+    fn select_default(&mut self, now: Instant, flow: &FlowKey, packet: &Packet) -> Option<u64> {
+        let find_working = |class| {
+            self.find_default(class, flow)
+                .filter(|_| !self.stalled_classes.contains(class))
+        };
+        let others = [Class::Standard, Class::Video, Class::Bulk];
+        let other = (others.into_iter().find_map(find_working))
+            .or_else(|| self.find_default(Class::Standard, flow));
+        (find_working(Class::Realtime))
+            .filter(|_| self.introductions.try_introduce(now, packet))
+            .or(other)
+    }
+
     /// The newest shared stream, since older ones may belong to a process that has ended.
-    fn find_default(&self, class: Class, kind: FlowKind) -> Option<u64> {
+    fn find_default(&self, class: Class, flow: &FlowKey) -> Option<u64> {
         let is_default = |entry: &Entry<S>| {
-            entry.kind == kind && !entry.queue.is_dedicated && entry.queue.class == class
+            entry.kind == flow.kind()
+                && !entry.queue.is_dedicated
+                && entry.queue.class == class
+                && entry.claim.has_address(flow.local.0)
         };
         Some(*self.entries.iter().rfind(|(_, each)| is_default(each))?.0)
     }

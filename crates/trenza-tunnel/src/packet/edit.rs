@@ -12,6 +12,7 @@ use super::{HEADROOM, Malformed, OwnedPacket, Packet, Transport};
 use crate::options::MTU;
 
 const IPV4_CHECKSUM_OFFSET: usize = 10;
+const ICMP_CHECKSUM_OFFSET: usize = 2;
 const ECN_MASK: u8 = 3;
 const TCP_OPTION_MSS: u8 = 2;
 const TCP_FLAGS_OFFSET: usize = 13;
@@ -55,6 +56,27 @@ impl Packet<'_> {
             IpAddr::V6(_) => self.bytes_mut()[1] |= ECN_MASK << 4,
         }
         true
+    }
+
+    /// Makes an unfragmented ICMP error come from the destination that it quotes, as a translator does (RFC 5508
+    /// section 4.2). That address passes the checks of sources, which a router's own may not.
+    pub fn replace_error_source(&mut self) {
+        let (Transport::IcmpError(quote), None) = (self.headers.transport, self.headers.fragment)
+        else {
+            return;
+        };
+        self.headers.source = quote.destination;
+        match quote.destination {
+            IpAddr::V4(source) => self.edit_with_checksum(12..16, IPV4_CHECKSUM_OFFSET, |bytes| {
+                bytes.copy_from_slice(&source.octets())
+            }),
+            IpAddr::V6(source) => {
+                let checksum_offset = self.headers.transport_offset + ICMP_CHECKSUM_OFFSET;
+                self.edit_with_checksum(8..24, checksum_offset, |bytes| {
+                    bytes.copy_from_slice(&source.octets())
+                })
+            }
+        }
     }
 
     /// The packet that stands for the `segments` of this segmented one, as Linux would cut them.

@@ -8,6 +8,7 @@ use etherparse::{
 };
 
 use super::Malformed;
+use crate::flow::FlowKey;
 
 const ICMP_HEADER_LENGTH: usize = 8;
 const TCP_CHECKSUM_OFFSET: usize = 16;
@@ -45,9 +46,41 @@ pub(crate) enum Transport {
     Tcp(Tcp),
     Udp,
     EchoRequest,
-    /// With the source of the packet that it quotes.
-    IcmpError(IpAddr),
+    IcmpError(Quote),
     Other,
+}
+
+/// The addresses of the packet that an ICMP error is about.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) struct Quote {
+    pub source: IpAddr,
+    pub destination: IpAddr,
+    /// Its protocol and ports, if the error says that the destination is unreachable.
+    refused_transport: Option<(u8, [u16; 2])>,
+}
+
+impl Quote {
+    fn new(source: IpAddr, destination: IpAddr, refused: Option<(IpNumber, &[u8])>) -> Self {
+        let refused_transport = refused.and_then(|(protocol, bytes)| {
+            let ports: &[[u8; 2]; 2] = bytes.as_chunks().0.first_chunk()?;
+            Some((protocol.0, ports.map(u16::from_be_bytes)))
+        });
+        Self {
+            source,
+            destination,
+            refused_transport,
+        }
+    }
+
+    /// The TCP or UDP flow of a vehicle's packet that could not be delivered.
+    pub fn get_refused_flow(&self) -> Option<FlowKey> {
+        let (protocol, [local_port, remote_port]) = self.refused_transport?;
+        Some(FlowKey {
+            protocol,
+            local: (self.source, local_port),
+            remote: (self.destination, remote_port),
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -57,6 +90,7 @@ pub(crate) struct Tcp {
     pub is_syn: bool,
     pub is_fin: bool,
     pub is_reset: bool,
+    pub has_zero_window: bool,
     /// A SYN without ACK.
     pub is_opening: bool,
 }
@@ -132,6 +166,7 @@ impl Headers {
                     is_syn: tcp.syn(),
                     is_fin: tcp.fin(),
                     is_reset: tcp.rst(),
+                    has_zero_window: tcp.window_size() == 0,
                     is_opening: tcp.syn() && !tcp.ack(),
                 });
                 Some(tcp.slice().len())
@@ -158,13 +193,26 @@ impl Headers {
                 (self.ports, self.transport) = ([identifier; 2], Transport::EchoRequest);
             }
             (true, 0) | (false, 129) => self.ports = [identifier; 2],
-            (true, 3 | 11 | 12) => {
+            (true, kind @ (3 | 11 | 12)) => {
                 let quoted = Ipv4HeaderSlice::from_slice(quote).ok()?;
-                self.transport = Transport::IcmpError(quoted.source_addr().into());
+                // Code 4 only asks for smaller packets.
+                let refused = (kind == 3 && header[1] != 4)
+                    .then(|| (quoted.protocol(), &quote[quoted.slice().len()..]));
+                let (source, destination) = (
+                    quoted.source_addr().into(),
+                    quoted.destination_addr().into(),
+                );
+                self.transport = Transport::IcmpError(Quote::new(source, destination, refused));
             }
-            (false, 1..=4) => {
+            (false, kind @ 1..=4) => {
                 let quoted = Ipv6HeaderSlice::from_slice(quote).ok()?;
-                self.transport = Transport::IcmpError(quoted.source_addr().into());
+                let refused =
+                    (kind == 1).then(|| (quoted.next_header(), &quote[quoted.slice().len()..]));
+                let (source, destination) = (
+                    quoted.source_addr().into(),
+                    quoted.destination_addr().into(),
+                );
+                self.transport = Transport::IcmpError(Quote::new(source, destination, refused));
             }
             _ => {}
         }

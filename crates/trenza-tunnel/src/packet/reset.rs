@@ -1,8 +1,8 @@
-//! The TCP resets with which the tunnel ends a connection that its options no longer allow.
+//! The TCP segments without payload that the tunnel makes itself.
 
 use std::net::IpAddr;
 
-use etherparse::PacketBuilder;
+use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader};
 
 use super::icmp::HOP_LIMIT;
 use super::{HEADROOM, Offload, OwnedPacket, Packet};
@@ -13,6 +13,26 @@ pub(crate) fn build_reset(
     flow: &FlowKey,
     direction: Direction,
     sequence: u32,
+) -> Option<OwnedPacket> {
+    build_segment(flow, direction, sequence, |builder| builder.rst())
+}
+
+/// An ACK in `direction`, with the given sequence and acknowledgment number.
+pub(crate) fn build_acknowledgment(
+    flow: &FlowKey,
+    direction: Direction,
+    (sequence, acknowledgment): (u32, u32),
+) -> Option<OwnedPacket> {
+    build_segment(flow, direction, sequence, |builder| {
+        builder.ack(acknowledgment)
+    })
+}
+
+fn build_segment(
+    flow: &FlowKey,
+    direction: Direction,
+    sequence: u32,
+    set_flags: impl FnOnce(PacketBuilderStep<TcpHeader>) -> PacketBuilderStep<TcpHeader>,
 ) -> Option<OwnedPacket> {
     let ((source, source_port), (destination, destination_port)) = match direction {
         Direction::Uplink => (flow.local, flow.remote),
@@ -28,9 +48,7 @@ pub(crate) fn build_reset(
         _ => return None,
     };
     let mut buffer = vec![0; HEADROOM];
-    let builder = builder
-        .tcp(source_port, destination_port, sequence, 0)
-        .rst();
+    let builder = set_flags(builder.tcp(source_port, destination_port, sequence, 0));
     builder.write(&mut buffer, &[]).ok()?;
     Some(
         Packet::parse(&mut buffer, Offload::default())

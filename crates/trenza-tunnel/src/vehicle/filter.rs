@@ -1,15 +1,14 @@
 //! Decides which packets from the hubs reach the vehicle's network.
 //!
-//! Invariant: nothing opens a flow towards the vehicle unless `inbound` lists it. TCP needs no state,
-//! since only an opening SYN can start a connection, and so it also passes after a restart. The exception is a
-//! connection that a new `inbound` list has withdrawn.
+//! Invariant: a packet passes only on a flow that the vehicle has opened, or that the present `inbound` lists.
 
+use std::hash::Hash;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use trenza_proto::Instant;
 
-use super::openings::Openings;
+use super::connections::{ConnectionState, Connections};
 use crate::counters::DropReason;
 use crate::flow::{Direction, FlowKey, is_within};
 use crate::options::{FlowPattern, VehicleOptions};
@@ -20,49 +19,69 @@ const FLOW_TIMEOUT: Duration = Duration::from_secs(300);
 /// The limit of each table.
 const MAX_FLOW_COUNT: usize = 8192;
 
-/// The flows other than TCP that the vehicle has sent on, least recently used first. A scan fills only
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(super) enum Verdict {
+    Pass,
+    Drop(DropReason),
+    /// The packet is dropped, and its sender gets a RST.
+    Reset,
+    /// The segment passes only if the device has its connection.
+    Probe,
+}
+
+#[derive(Clone, Copy)]
+struct FlowState {
+    use_time: Instant,
+    /// The DSCP of the first packet, if the backend has sent that.
+    inbound_dscp: Option<u8>,
+}
+
+/// The tables have the flows other than TCP, least recently used first. A scan fills only `offered` and
 /// `unanswered`, and so displaces no flow that is in use.
 #[derive(Default)]
 pub(super) struct Filter {
-    unanswered: LinkedHashMap<FlowKey, Instant>,
-    answered: LinkedHashMap<FlowKey, Instant>,
-    openings: Openings,
+    /// The backend has opened them, and the vehicle has sent nothing.
+    offered: LinkedHashMap<FlowKey, FlowState>,
+    /// The backend has sent nothing since the vehicle's first packet.
+    unanswered: LinkedHashMap<FlowKey, FlowState>,
+    answered: LinkedHashMap<FlowKey, FlowState>,
+    pub connections: Connections,
 }
 
 impl Filter {
-    pub fn check_outbound(&mut self, now: Instant, packet: &Packet) -> Result<(), DropReason> {
-        let flow = packet.get_flow(Direction::Uplink);
+    pub fn check_outbound(
+        &mut self,
+        now: Instant,
+        packet: &Packet,
+        options: &VehicleOptions,
+    ) -> Verdict {
+        let (flow, direction) = (packet.get_flow(Direction::Uplink), Direction::Uplink);
         match packet.headers.transport {
             Transport::IcmpError(_) => {}
-            Transport::Tcp(tcp) if tcp.is_opening => self.openings.remove_flow(&flow),
-            Transport::Tcp(_) if self.is_withdrawn(&flow) => return Err(DropReason::Filtered),
-            Transport::Tcp(tcp) if tcp.is_syn => self.openings.record_answer(flow),
-            Transport::Tcp(tcp) if tcp.is_fin || tcp.is_reset => self.openings.record_close(&flow),
-            Transport::Tcp(_) => {}
-            _ => match self.answered.to_back(&flow) {
-                Some(time) => *time = now,
+            Transport::Tcp(tcp) if tcp.is_opening => {
+                self.connections.record_opening(packet, direction)
+            }
+            Transport::Tcp(tcp) => {
+                let state = self
+                    .connections
+                    .record_segment(packet, tcp, direction, options);
+                if state == ConnectionState::Withdrawn {
+                    return Verdict::Reset;
+                }
+            }
+            _ => match (self.answered.to_back(&flow)).or_else(|| self.unanswered.to_back(&flow)) {
+                Some(state) => state.use_time = now,
                 None => {
-                    if !self.unanswered.contains_key(&flow) {
-                        self.openings.record_answer(flow);
-                    }
-                    insert_flow(&mut self.unanswered, flow, now);
+                    let state = FlowState {
+                        use_time: now,
+                        inbound_dscp: (self.offered.remove(&flow))
+                            .and_then(|state| state.inbound_dscp),
+                    };
+                    insert_entry(&mut self.unanswered, flow, state);
                 }
             },
         }
-        Ok(())
-    }
-
-    pub fn is_withdrawn(&self, flow: &FlowKey) -> bool {
-        self.openings.is_withdrawn(flow)
-    }
-
-    /// Ends the flows that the backend has opened and `inbound` does not list.
-    pub fn withdraw_unlisted(&mut self, inbound: &[FlowPattern]) {
-        let is_listed = |flow: &FlowKey, dscp| is_listed(inbound, flow, dscp);
-        for flow in self.openings.withdraw_unlisted(is_listed) {
-            self.answered.remove(&flow);
-            self.unanswered.remove(&flow);
-        }
+        Verdict::Pass
     }
 
     pub fn check_inbound(
@@ -70,62 +89,98 @@ impl Filter {
         now: Instant,
         packet: &Packet,
         options: &VehicleOptions,
-    ) -> Result<(), DropReason> {
-        let (flow, dscp) = (packet.get_flow(Direction::Downlink), packet.headers.dscp());
-        let admit_opening = |filter: &mut Self| {
-            let is_listed = is_listed(&options.inbound, &flow, dscp);
-            if is_listed {
-                filter.openings.record_opening(flow, dscp);
-            }
-            is_listed
-        };
+    ) -> Verdict {
+        let (flow, direction) = (packet.get_flow(Direction::Downlink), Direction::Downlink);
+        let dscp = packet.headers.dscp();
+        let is_listed_flow = || is_listed(&options.inbound, &flow, dscp);
         let is_allowed = match packet.headers.transport {
             // Any router on the way may send it.
-            Transport::IcmpError(quoted_source) => quoted_source == packet.destination(),
+            Transport::IcmpError(quote) => {
+                quote.source == packet.destination()
+                    && is_within(&options.routes, quote.destination)
+            }
             // The answer to any other source would leave outside the tunnel.
             _ if !is_within(&options.routes, packet.source()) => {
-                return Err(DropReason::ForbiddenSource);
+                return match self.connections.is_withdrawn(&flow) {
+                    true => Verdict::Reset,
+                    false => Verdict::Drop(DropReason::ForbiddenSource),
+                };
             }
-            Transport::Tcp(tcp) if tcp.is_opening => admit_opening(self),
-            Transport::Tcp(tcp) => {
-                if tcp.is_reset {
-                    self.openings.record_close(&flow);
+            Transport::Tcp(tcp) if tcp.is_opening => {
+                let is_listed = is_listed_flow();
+                if is_listed {
+                    self.connections.record_opening(packet, direction);
                 }
-                !self.is_withdrawn(&flow)
+                is_listed
             }
-            Transport::EchoRequest => is_listed(&options.inbound, &flow, dscp),
+            Transport::Tcp(tcp) => match self
+                .connections
+                .record_segment(packet, tcp, direction, options)
+            {
+                ConnectionState::Withdrawn => return Verdict::Reset,
+                ConnectionState::Unknown if !is_listed_flow() => return Verdict::Probe,
+                ConnectionState::Allowed | ConnectionState::Unknown => true,
+            },
+            Transport::EchoRequest => is_listed_flow(),
             Transport::Udp | Transport::Other => {
-                self.record_answer(now, flow) || admit_opening(self)
+                self.admit_datagram(now, flow, dscp, &options.inbound)
             }
         };
-        is_allowed.then_some(()).ok_or(DropReason::Filtered)
+        match is_allowed {
+            true => Verdict::Pass,
+            false => Verdict::Drop(DropReason::Filtered),
+        }
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
-        for table in [&mut self.unanswered, &mut self.answered] {
-            while (table.front()).is_some_and(|(_, time)| now - *time > FLOW_TIMEOUT) {
+        for table in [&mut self.offered, &mut self.unanswered, &mut self.answered] {
+            while (table.front()).is_some_and(|(_, state)| now - state.use_time > FLOW_TIMEOUT) {
                 table.pop_front();
             }
         }
     }
 
-    /// Returns whether the vehicle has sent on `flow`.
-    fn record_answer(&mut self, now: Instant, flow: FlowKey) -> bool {
-        let is_known = self.answered.contains_key(&flow) || self.unanswered.remove(&flow).is_some();
-        if is_known {
-            insert_flow(&mut self.answered, flow, now);
+    /// The vehicle's own packets do not reopen a flow that the backend has opened and `inbound` no longer lists.
+    fn admit_datagram(
+        &mut self,
+        now: Instant,
+        flow: FlowKey,
+        dscp: u8,
+        inbound: &[FlowPattern],
+    ) -> bool {
+        let known = (self.answered.get(&flow))
+            .or_else(|| self.unanswered.get(&flow))
+            .copied();
+        let inbound_dscp = known.map_or(Some(dscp), |state| state.inbound_dscp);
+        let is_allowed = inbound_dscp.is_none_or(|first_dscp| {
+            is_listed(inbound, &flow, first_dscp) || is_listed(inbound, &flow, dscp)
+        });
+        if is_allowed {
+            self.unanswered.remove(&flow);
+            let table = match known {
+                Some(_) => &mut self.answered,
+                None => &mut self.offered,
+            };
+            insert_entry(
+                table,
+                flow,
+                FlowState {
+                    use_time: now,
+                    inbound_dscp,
+                },
+            );
         }
-        is_known
+        is_allowed
     }
 }
 
-fn is_listed(inbound: &[FlowPattern], flow: &FlowKey, dscp: u8) -> bool {
+pub(super) fn is_listed(inbound: &[FlowPattern], flow: &FlowKey, dscp: u8) -> bool {
     inbound.iter().any(|pattern| flow.matches(dscp, pattern))
 }
 
-pub(super) fn insert_flow<T>(table: &mut LinkedHashMap<FlowKey, T>, flow: FlowKey, value: T) {
+pub(super) fn insert_entry<K: Eq + Hash, T>(table: &mut LinkedHashMap<K, T>, key: K, value: T) {
     // This also moves an existing entry to the back.
-    table.insert(flow, value);
+    table.insert(key, value);
     if table.len() > MAX_FLOW_COUNT {
         table.pop_front();
     }

@@ -8,16 +8,17 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::Duration;
 
-use trenza_proto::{Class, Instant};
+use trenza_proto::{Class, ClassSet, Instant};
 
+use super::feed::Feed;
 use crate::counters::Counters;
 use crate::flow::{Direction, FlowKey, FlowKind};
 use crate::io::{HubId, StreamKey, StreamOpener};
 use crate::options::Rule;
-use crate::packet::reset::build_reset;
 use crate::packet::{OwnedPacket, Packet, Transport};
 use crate::queue::{PathState, Queue};
 use crate::stats::Stats;
+use crate::wire::Notice;
 
 /// The limit on the dedicated streams of each class and kind.
 const MAX_DEDICATED_COUNT: usize = 256;
@@ -28,11 +29,13 @@ const SHORT_FLOW_TIMEOUT: Duration = Duration::from_secs(1);
 const FLOW_TIMEOUT: Duration = Duration::from_secs(60);
 /// A flow other than TCP is short up to this many packets, which two DNS queries have.
 const SHORT_FLOW_PACKET_COUNT: u32 = 4;
-/// A stream without an owner that is idle this long gets a probe. It closes when it is idle as long again
-/// after the confirmation, so that an outage closes no stream in which the hub holds packets.
+/// A stream without an owner that is idle this long is released at the hub. It closes when it is idle as long again
+/// after the confirmation, so that no stream closes in which the hub holds packets.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least time between two bindings of a flow, and between two attempts to open the default streams.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A notice is repeated once, when any earlier one that could overtake it has expired.
+const NOTICE_REPEAT_DELAY: Duration = Duration::from_secs(12);
 
 type Group = (Class, FlowKind);
 
@@ -46,6 +49,9 @@ pub(super) struct Context<O> {
     /// The time of the first `Realtime` packet since the active hub's last confirmation. It outlasts
     /// a packet that is refused, or lost with its stream.
     pub realtime_wait_time: Option<Instant>,
+    pub feed: Feed,
+    /// Since when each class has had no working link.
+    pub stall_times: [Option<Instant>; Class::ALL.len()],
 }
 
 impl<O> Context<O> {
@@ -54,10 +60,31 @@ impl<O> Context<O> {
         Some(rules.find(|rule| flow.matches(dscp, &rule.pattern))?.class)
     }
 
-    /// The most urgent class in use, which may be the only one that a link carries.
-    fn find_most_urgent_class(&self) -> Class {
-        let classes = self.rules.iter().map(|rule| rule.class);
-        classes.fold(Class::Standard, Class::min)
+    /// The classes that a flow can have, most urgent first.
+    pub fn list_classes(&self) -> impl Iterator<Item = Class> + use<O> {
+        let rules = self.rules.iter().map(|rule| rule.class);
+        ClassSet::from_iter(rules.chain([Class::Standard])).iter()
+    }
+
+    /// The classes without a working link, unless that is all of them.
+    pub fn get_stalled_classes(&self) -> ClassSet {
+        let is_stalled = |class: &Class| self.stall_times[class.index()].is_some();
+        match self.list_classes().all(|class| is_stalled(&class)) {
+            true => ClassSet::default(),
+            false => self.list_classes().filter(is_stalled).collect(),
+        }
+    }
+
+    /// The class of the tunnel's own messages: the most urgent one in use that a working link carries.
+    fn find_signal_class(&self) -> Class {
+        let stalled = self.get_stalled_classes();
+        (self.list_classes().find(|class| !stalled.contains(*class))).unwrap_or_default()
+    }
+
+    /// The classes in which the hub may send the first packets of a flow.
+    fn list_default_classes(&self) -> [Class; 3] {
+        let most_urgent = self.list_classes().next().unwrap_or_default();
+        [Class::Standard, most_urgent, self.find_signal_class()]
     }
 }
 
@@ -66,7 +93,7 @@ struct Entry<S> {
     kind: FlowKind,
     owner: Option<Owner>,
     use_time: Instant,
-    /// When it was last probed for being idle.
+    /// When it was last released for being idle.
     probe_time: Instant,
     /// When the hub was last told the owner, by a packet or a binding.
     announcement_time: Option<Instant>,
@@ -84,24 +111,16 @@ struct Owner {
     packet_count: u32,
     is_established: bool,
     is_closing: bool,
-    /// The next TCP sequence number of each [`Direction`].
-    next_sequences: [Option<u32>; 2],
+    /// Whether a packet of the vehicle has had `dscp`. Otherwise, its replies need not be marked to keep the class.
+    is_dscp_local: bool,
 }
 
 impl Owner {
     fn record_packet(&mut self, packet: &Packet, direction: Direction) {
         self.packet_count = self.packet_count.saturating_add(1);
+        self.is_dscp_local |= direction == Direction::Uplink && packet.headers.dscp() == self.dscp;
         match packet.headers.get_tcp() {
             Some(tcp) => {
-                let (start, count) = packet.get_sequence();
-                let (end, next) = (
-                    start.wrapping_add(count),
-                    &mut self.next_sequences[direction as usize],
-                );
-                let is_later = next.is_none_or(|next| end.wrapping_sub(next).cast_signed() > 0);
-                if !tcp.is_reset && (tcp.is_syn || is_later) {
-                    *next = Some(end);
-                }
                 self.is_established |= packet.headers.payload_length > 0;
                 self.is_closing = !tcp.is_syn && (self.is_closing || tcp.is_fin || tcp.is_reset);
             }
@@ -133,6 +152,9 @@ pub(super) struct Pool<O: StreamOpener> {
     paths: [PathState; Class::ALL.len()],
     hasher: RandomState,
     default_retry_times: [Instant; Class::ALL.len()],
+    /// The stalled classes that the hub was last told, and when to tell it again.
+    announced_classes: Option<ClassSet>,
+    notice_time: Option<Instant>,
 }
 
 impl<O: StreamOpener> Pool<O> {
@@ -145,6 +167,8 @@ impl<O: StreamOpener> Pool<O> {
             paths: Default::default(),
             hasher: RandomState::new(),
             default_retry_times: [Instant::ZERO; Class::ALL.len()],
+            announced_classes: None,
+            notice_time: None,
         }
     }
 
@@ -170,6 +194,7 @@ impl<O: StreamOpener> Pool<O> {
             (context.realtime_wait_time).take_if(|time| *time < progress_time);
             context.realtime_bytes += packet.headers.payload_length as u64;
             context.realtime_wait_time.get_or_insert(now);
+            (context.feed).record_outbound(now, &packet, self.paths[Class::Realtime.index()].rtt);
         }
         let path = &mut self.paths[entry.queue.class.index()];
         entry.queue.send_packet(now, path, packet);
@@ -196,7 +221,7 @@ impl<O: StreamOpener> Pool<O> {
                 self.select_stream(now, context, packet, Direction::Downlink, dscp)
             && number != arrival_number
         {
-            self.send_binding(now, number, &packet.get_flow(Direction::Downlink));
+            self.send_binding(now, context, number, &packet.get_flow(Direction::Downlink));
         }
     }
 
@@ -204,27 +229,69 @@ impl<O: StreamOpener> Pool<O> {
     pub fn announce_flow(&mut self, now: Instant, context: &mut Context<O>, packet: &Packet) {
         let dscp = packet.headers.dscp();
         if let Some(number) = self.select_stream(now, context, packet, Direction::Uplink, dscp) {
-            self.send_binding(now, number, &packet.get_flow(Direction::Uplink));
+            self.send_binding(now, context, number, &packet.get_flow(Direction::Uplink));
         }
     }
 
-    fn send_binding(&mut self, now: Instant, number: u64, flow: &FlowKey) {
+    fn send_binding(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        number: u64,
+        flow: &FlowKey,
+    ) {
         if let Some(entry) = self.entries.get_mut(&number)
             && (entry.announcement_time).is_none_or(|time| now - time >= RETRY_INTERVAL)
         {
             entry.announcement_time = Some(now);
-            let path = &self.paths[entry.queue.class.index()];
-            entry.queue.send_binding(now, path, flow);
+            let class = entry.queue.class;
+            entry
+                .queue
+                .send_binding(now, &self.paths[class.index()], flow);
+            // That binding cannot arrive, and the flow must not go on in another class meanwhile.
+            if context.get_stalled_classes().contains(class) {
+                self.send_notice(now, context, Some((class, *flow)));
+            }
         }
     }
 
     pub fn send_probe(&mut self, now: Instant, context: &mut Context<O>) {
-        let class = context.find_most_urgent_class();
-        if let Some(number) = self.open_shared(now, context, (class, FlowKind::Other), 0)
-            && let Some(entry) = self.entries.get_mut(&number)
+        self.send_notice(now, context, None);
+    }
+
+    /// Returns whether there is a stream for it.
+    fn send_notice(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        flow: Option<(Class, FlowKey)>,
+    ) -> bool {
+        let (class, stalled_classes) = (context.find_signal_class(), context.get_stalled_classes());
+        let number = self.open_shared(now, context, (class, FlowKind::Other), 0);
+        let Some(entry) = number.and_then(|number| self.entries.get_mut(&number)) else {
+            return false;
+        };
+        entry.use_time = now;
+        let notice = Notice {
+            stalled_classes,
+            flow,
+        };
+        entry
+            .queue
+            .send_probe(now, &self.paths[class.index()], Some(notice));
+        true
+    }
+
+    /// The hub may still have the stalled classes of an earlier process, so the first notice is always sent.
+    fn announce_stalled_classes(&mut self, now: Instant, context: &mut Context<O>) {
+        let classes = Some(context.get_stalled_classes());
+        let has_changed = classes != self.announced_classes;
+        if (has_changed || self.notice_time.is_some_and(|time| now >= time))
+            && self.send_notice(now, context, None)
         {
-            entry.use_time = now;
-            entry.queue.send_probe(now, &self.paths[class.index()]);
+            let previous = std::mem::replace(&mut self.announced_classes, classes);
+            self.notice_time =
+                (has_changed && previous.is_some()).then(|| now + NOTICE_REPEAT_DELAY);
         }
     }
 
@@ -296,14 +363,8 @@ impl<O: StreamOpener> Pool<O> {
         self.remove_streams(now, |queue, _| queue.is_dedicated && queue.held_bytes() > 0)
     }
 
-    /// Ends the flows for which `is_allowed` is false, and returns a RST for each direction of their connections.
     /// A flow to which the rules now give another class gets another stream with its next packet.
-    pub fn review_flows(
-        &mut self,
-        context: &Context<O>,
-        is_allowed: impl Fn(&FlowKey) -> bool,
-    ) -> Vec<(Direction, OwnedPacket)> {
-        let mut resets = Vec::new();
+    pub fn review_flows(&mut self, context: &Context<O>, is_withdrawn: impl Fn(&FlowKey) -> bool) {
         self.flows.retain(|flow, number| {
             let Some(Entry {
                 queue,
@@ -313,13 +374,7 @@ impl<O: StreamOpener> Pool<O> {
             else {
                 return true;
             };
-            if !is_allowed(flow) {
-                for direction in [Direction::Uplink, Direction::Downlink] {
-                    let sequence = owner.next_sequences[direction as usize];
-                    let reset =
-                        sequence.and_then(|sequence| build_reset(flow, direction, sequence));
-                    resets.extend(reset.map(|reset| (direction, reset)));
-                }
+            if is_withdrawn(flow) {
                 owner.is_closing = true;
                 // Its RST must follow its packets on their stream.
                 return true;
@@ -328,13 +383,12 @@ impl<O: StreamOpener> Pool<O> {
             owner.is_closing |= !is_kept;
             is_kept
         });
-        resets
     }
 
     /// Measures the queues, and ends idle flows and streams. Returns the RSTs that need another stream.
     pub fn handle_timeout(&mut self, now: Instant, context: &mut Context<O>) -> Vec<OwnedPacket> {
         let (mut idle_flows, mut idle_streams) = (Vec::new(), Vec::new());
-        let default_classes = [Class::Standard, context.find_most_urgent_class()];
+        let default_classes = context.list_default_classes();
         for (number, entry) in &mut self.entries {
             let class = entry.queue.class;
             entry.queue.update(now, &mut self.paths[class.index()]);
@@ -354,7 +408,7 @@ impl<O: StreamOpener> Pool<O> {
                 _ if entry.is_probed() => idle_streams.push(*number),
                 _ => {
                     entry.probe_time = now;
-                    entry.queue.send_probe(now, &self.paths[class.index()]);
+                    entry.queue.send_release(now, &self.paths[class.index()]);
                 }
             }
         }
@@ -365,6 +419,7 @@ impl<O: StreamOpener> Pool<O> {
             self.remove_stream(now, number);
         }
         self.open_default_streams(now, context);
+        self.announce_stalled_classes(now, context);
         self.remove_streams(now, |queue, path| queue.is_reset_overdue(now, path))
     }
 
@@ -377,7 +432,7 @@ impl<O: StreamOpener> Pool<O> {
 
     /// The hub sends the first packets of a flow on these.
     fn open_default_streams(&mut self, now: Instant, context: &mut Context<O>) {
-        for class in [Class::Standard, context.find_most_urgent_class()] {
+        for class in context.list_default_classes() {
             // Each class has its own session, which may be ready later than the other's.
             if now >= self.default_retry_times[class.index()] {
                 let previous_count = self.entries.len();
@@ -450,9 +505,12 @@ impl<O: StreamOpener> Pool<O> {
         let entry = self.entries.get_mut(&number)?;
         let owner = entry.owner.as_mut()?;
         if let Some(dscp) = dscp.filter(|dscp| *dscp != owner.dscp) {
+            let default_class = owner.is_dscp_local.then(Class::default);
+            let Some(class) = context.find_class(flow, dscp).or(default_class) else {
+                return Some(number);
+            };
             owner.dscp = dscp;
-            let class = context.find_class(flow, dscp);
-            if class.is_some_and(|class| class != entry.queue.class) {
+            if class != entry.queue.class {
                 // The stream becomes free once its packets are confirmed.
                 owner.is_closing = true;
                 self.flows.remove(flow);
@@ -492,7 +550,7 @@ impl<O: StreamOpener> Pool<O> {
             packet_count: 0,
             is_established: false,
             is_closing: false,
-            next_sequences: [None; 2],
+            is_dscp_local: false,
         });
         self.flows.insert(flow, number);
         Some(number)

@@ -4,26 +4,27 @@
 //! nothing, because the list of hubs has changed, or for a better one while it has no flow.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use trenza_proto::{Class, Instant};
 
+use super::feed::ServiceFault;
 use super::pool::{Context, Pool};
 use super::repeats::Repeats;
 use crate::counters::DropReason;
 use crate::edge::Edge;
-use crate::flow::{Direction, FlowKey};
+use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey};
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::MAX_HUB_COUNT;
 use crate::packet::icmp::Refusal;
-use crate::packet::{OwnedPacket, Packet, Transport};
+use crate::packet::{OwnedPacket, Packet};
 use crate::stats::Stats;
 
 /// Packets wait this long for a session, as after a start. Later ones are refused at once.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_WAITING_BYTES: usize = 256 << 10;
-/// After an outage of this length, new connections are refused, as a forward's are.
-const DOWN_TIMEOUT: Duration = Duration::from_secs(15);
+/// What the streams of one class hold in an outage.
+const MAX_WAITING_BYTES: usize = 8 << 20;
 /// A hub is overdue after this and one RTT without a confirmation.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(200);
 /// An ACK is overdue after this and two RTTs. It covers the delayed ACKs of common systems.
@@ -35,10 +36,12 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct RealtimeStatus {
     /// The age of the oldest packet that no hub has confirmed, or zero without one. A packet that was
-    /// refused or lost counts until a hub confirms anything.
+    /// refused or lost counts until a hub confirms anything, and one that has a `fault` for as long as that.
     pub age: Duration,
     /// The payload that has entered their streams.
     pub sent_bytes: u64,
+    /// A service that does not get its flow although the tunnel delivers it.
+    pub fault: Option<(SocketAddr, ServiceFault)>,
 }
 
 /// A period in which the active hub confirms nothing.
@@ -109,16 +112,26 @@ impl<O: StreamOpener> Uplink<O> {
     }
 
     /// See [`Pool::review_flows`].
-    pub fn review_flows(
-        &mut self,
-        is_allowed: impl Fn(&FlowKey) -> bool,
-    ) -> Vec<(Direction, OwnedPacket)> {
-        let pools = self.pools.iter_mut();
-        Vec::from_iter(pools.flat_map(|pool| pool.review_flows(&self.context, &is_allowed)))
+    pub fn review_flows(&mut self, is_withdrawn: impl Fn(&FlowKey) -> bool) {
+        for pool in &mut self.pools {
+            pool.review_flows(&self.context, &is_withdrawn);
+        }
+    }
+
+    pub fn set_stalled_classes(&mut self, now: Instant, classes: &[Class]) {
+        for class in Class::ALL {
+            let time = &mut self.context.stall_times[class.index()];
+            *time = classes.contains(&class).then(|| time.unwrap_or(now));
+        }
+    }
+
+    fn is_class_down(&self, now: Instant, class: Class) -> bool {
+        self.context.stall_times[class.index()].is_some_and(|time| now - time >= DOWN_TIMEOUT)
     }
 
     pub fn is_up(&self, now: Instant) -> bool {
         self.active_hub.is_some()
+            && !(self.context.list_classes()).all(|class| self.is_class_down(now, class))
             && (self.suspicion.as_ref()).is_none_or(|each| now - each.start_time < DOWN_TIMEOUT)
     }
 
@@ -129,9 +142,13 @@ impl<O: StreamOpener> Uplink<O> {
         edge: &Edge,
         device: &mut impl PacketWriter,
     ) {
-        let is_opening = packet.headers.transport == Transport::EchoRequest
-            || packet.headers.get_tcp().is_some_and(|tcp| tcp.is_opening);
-        if is_opening && self.active_hub.is_some() && !self.is_up(now) {
+        if packet.is_opening()
+            && self.active_hub.is_some()
+            && (!self.is_up(now) || self.is_class_down(now, self.find_class(&packet)))
+        {
+            if self.find_class(&packet) == Class::Realtime {
+                self.context.realtime_wait_time.get_or_insert(now);
+            }
             return edge.refuse_packet(now, &packet, Refusal::Unreachable, device);
         }
         let is_segment = packet.headers.payload_length > 0 && packet.count_segments() == 1;
@@ -151,8 +168,7 @@ impl<O: StreamOpener> Uplink<O> {
             }
             return;
         };
-        let (flow, dscp) = (packet.get_flow(Direction::Uplink), packet.headers.dscp());
-        if self.context.find_class(&flow, dscp) == Some(Class::Realtime) {
+        if self.find_class(&packet) == Class::Realtime {
             self.context.realtime_wait_time.get_or_insert(now);
         }
         if now - *self.failure_time.get_or_insert(now) >= SESSION_TIMEOUT {
@@ -168,6 +184,7 @@ impl<O: StreamOpener> Uplink<O> {
     pub fn record_inbound(&mut self, now: Instant, key: StreamKey, packet: &Packet) {
         let flow = packet.get_flow(Direction::Downlink);
         self.repeats.remove_flow(&flow);
+        self.context.feed.record_inbound(now, packet);
         // A flow has the same class at every hub, although its replies need not be marked.
         let dscp = (self.find_active_index())
             .filter(|_| self.active_hub != Some(key.hub))
@@ -191,6 +208,12 @@ impl<O: StreamOpener> Uplink<O> {
             }
         }
         self.check_active_hub(now);
+        self.context.feed.remove_expired(now);
+        if (self.find_realtime_wait_time())
+            .is_some_and(|time| now - time > ANSWER_MARGIN + 2 * self.rtt)
+        {
+            self.context.feed.delay_time = now;
+        }
         self.send_repeats(now);
         self.return_to_first_hub();
         let failure_time = self.failure_time;
@@ -202,22 +225,35 @@ impl<O: StreamOpener> Uplink<O> {
     }
 
     pub fn get_realtime_status(&self, now: Instant) -> RealtimeStatus {
+        let fault = self.context.feed.find_fault(now, self.rtt);
+        let times =
+            (self.find_realtime_wait_time().into_iter()).chain(fault.map(|(time, ..)| time));
+        RealtimeStatus {
+            age: now - times.min().unwrap_or(now),
+            sent_bytes: self.context.realtime_bytes,
+            fault: fault.map(|(_, service, fault)| (service, fault)),
+        }
+    }
+
+    /// The time of the oldest `Realtime` packet that no hub has confirmed.
+    fn find_realtime_wait_time(&self) -> Option<Instant> {
         let pool = self.find_active_index().map(|index| &self.pools[index]);
         let held_time =
             pool.and_then(|pool| pool.find_oldest_write_time(|class| class == Class::Realtime));
-        let oldest_time = held_time
+        held_time
             .into_iter()
             .chain(self.context.realtime_wait_time)
-            .min();
-        RealtimeStatus {
-            age: now - oldest_time.unwrap_or(now),
-            sent_bytes: self.context.realtime_bytes,
-        }
+            .min()
     }
 
     pub fn add_stats(&self, stats: &mut Stats) {
         (stats.peer_count, stats.hub_change_count) = (self.pools.len() as u64, self.change_count);
         self.pools.iter().for_each(|pool| pool.add_stats(stats));
+    }
+
+    fn find_class(&self, packet: &Packet) -> Class {
+        let (flow, dscp) = (packet.get_flow(Direction::Uplink), packet.headers.dscp());
+        self.context.find_class(&flow, dscp).unwrap_or_default()
     }
 
     fn find_active_index(&self) -> Option<usize> {
@@ -250,10 +286,14 @@ impl<O: StreamOpener> Uplink<O> {
         let (timeout, progress_time) = (OVERDUE_MARGIN + self.rtt, active.get_progress_time());
         self.suspicion
             .take_if(|each| progress_time > each.start_time);
+        // A class without a link says nothing about the hub, and the others nothing about that class.
+        let stalled = self.context.get_stalled_classes();
+        let is_realtime_stalled = stalled.contains(Class::Realtime);
         let wait_time = &mut self.context.realtime_wait_time;
-        wait_time.take_if(|time| *time < progress_time);
+        wait_time.take_if(|time| *time < progress_time && !is_realtime_stalled);
         let is_overdue = || {
-            let write_time = active.find_oldest_write_time(|_| true).or(*wait_time);
+            let write_time = (active.find_oldest_write_time(|class| !stalled.contains(class)))
+                .or(wait_time.filter(|_| !is_realtime_stalled));
             write_time.is_some_and(|time| now - time.max(progress_time) >= timeout)
         };
         let suspicion = match &mut self.suspicion {

@@ -3,11 +3,15 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use trenza_proto::resumable::Expiry;
 use trenza_proto::{Class, Instant};
-use trenza_tunnel::{DatagramStream, Hub, HubId, HubStream, StreamKey, StreamOpener, Vehicle};
+use trenza_tunnel::{
+    DatagramStream, Hub, HubId, HubStream, SessionClaim, StreamKey, StreamOpener, Vehicle,
+    VehicleOptions,
+};
 
 use crate::packets::{
     Device, build_claim, build_hub_options, build_vehicle_options, prepend_virtio_header,
@@ -71,6 +75,8 @@ pub struct Testbed {
     pub now: Instant,
     pub vehicle: Vehicle<Opener>,
     pub hub: Hub<Sender>,
+    /// That of the streams which the hub accepts next.
+    pub claim: Arc<SessionClaim>,
     pub vehicle_device: Device,
     pub hub_device: Device,
     /// The stream and the class of each datagram that has been delivered.
@@ -92,11 +98,12 @@ impl Testbed {
 
     pub fn without_session() -> Self {
         let hub = Hub::new(build_hub_options());
-        hub.record_claim(build_claim());
+        hub.add_claim(&build_claim());
         Self {
             now: Instant::ZERO + Duration::from_secs(1),
             vehicle: Vehicle::new(build_vehicle_options(), Opener::default()),
             hub,
+            claim: SessionClaim::new(build_claim()),
             vehicle_device: Device::default(),
             hub_device: Device::default(),
             deliveries: Vec::new(),
@@ -104,6 +111,17 @@ impl Testbed {
             is_delivered: |_, _| true,
             streams: Vec::new(),
         }
+    }
+
+    /// Replaces the vehicle by a new process with `options`, which gets the listeners of the former.
+    pub fn restart_vehicle(&mut self, options: VehicleOptions) {
+        let listeners = self.vehicle.take_changed_listeners().unwrap_or_default();
+        self.vehicle = Vehicle::new(options, Opener::default());
+        self.deliver();
+        self.vehicle.restore_listeners(&listeners);
+        self.vehicle.set_hubs(self.now, &[HubId(0)]);
+        self.advance(Duration::ZERO);
+        self.deliver();
     }
 
     pub fn advance(&mut self, duration: Duration) {
@@ -190,13 +208,7 @@ impl Testbed {
                 key,
                 class,
                 buffers: [uplink, Rc::downgrade(&sender.0)],
-                hub_stream: (self.hub).add_stream(
-                    self.now,
-                    &build_claim().name,
-                    class,
-                    expiry,
-                    sender,
-                ),
+                hub_stream: (self.hub).add_stream(self.now, &self.claim, class, expiry, sender),
             });
         }
         let is_reset =

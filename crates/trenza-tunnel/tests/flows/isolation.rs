@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trenza_proto::Class;
-use trenza_tunnel::{Claim, HubId};
+use trenza_tunnel::{Claim, HubId, SessionClaim};
 
 use crate::direct::Testbed;
 use crate::packets::*;
@@ -28,12 +28,15 @@ fn only_listed_flows_open_towards_the_vehicle() {
         for (port, is_listed) in [(LISTED_PORT, true), (23, false)] {
             let ends = hosts.downlink(port, 40000);
             assert_eq!(passes_downlink(testbed, ends.build_udp(b"x")), is_listed);
-            // A segment without SYN passes without state, and leaves none that a SYN could use.
-            assert!(passes_downlink(testbed, ends.build_segment(1, b"x")));
+            assert_eq!(
+                passes_downlink(testbed, ends.build_segment(1, b"x")),
+                is_listed
+            );
             assert!(passes_uplink(testbed, ends.reverse().build_reset(1)));
             assert_eq!(passes_downlink(testbed, ends.build_syn()), is_listed);
         }
-        assert_eq!(testbed.vehicle.get_stats().dropped.filtered, 2);
+        testbed.advance(Duration::from_secs(2));
+        assert_eq!(testbed.vehicle.get_stats().dropped.filtered, 3);
     }
 }
 
@@ -145,11 +148,12 @@ fn the_later_certificate_gets_an_address_even_while_its_vehicle_is_absent() {
         // This one is outside `vehicle_networks`.
         ("10.0.0.0/8", 1001, false),
     ] {
-        testbed.hub.record_claim(Claim {
+        let claim = Claim {
             name: Arc::from("ambulance-002"),
             networks: parse_networks(&[network]),
             issue_time,
-        });
+        };
+        testbed.hub.add_claim(&claim);
         assert_eq!(passes_uplink(testbed, ends.build_udp(b"")), !is_later);
         assert_eq!(
             passes_downlink(testbed, ends.reverse().build_udp(b"")),
@@ -159,27 +163,130 @@ fn the_later_certificate_gets_an_address_even_while_its_vehicle_is_absent() {
             testbed.hub_device.take_packets().len(),
             usize::from(is_later)
         );
-        assert_eq!(
-            testbed.hub.list_absent_vehicles(),
-            [Arc::from("ambulance-002")]
-        );
-        assert!(testbed.hub.remove_claim("ambulance-002"));
+        testbed.hub.remove_claim(&claim);
         assert!(passes_uplink(testbed, ends.build_udp(b"")));
     }
 }
 
 #[test]
-fn a_renewal_changes_the_networks_and_a_late_attachment_does_not_restore_them() {
+fn a_stream_uses_only_the_networks_of_its_own_certificate() {
     let testbed = &mut Testbed::new();
-    assert!(testbed.hub.record_claim(Claim {
+    let later = Claim {
         networks: parse_networks(&["10.64.0.32/28"]),
         issue_time: 2000,
         ..build_claim()
-    }));
-    assert!(!testbed.hub.record_claim(build_claim()));
-    for (local, is_expected) in [("10.64.0.18", false), ("10.64.0.33", true)] {
-        let packet = parse_hosts(local, "10.20.0.10").uplink(1, 2).build_udp(b"");
-        assert_eq!(passes_uplink(testbed, packet), is_expected);
+    };
+    let expect_addresses = |testbed: &mut Testbed, expected: [bool; 2]| {
+        for (local, is_expected) in ["10.64.0.18", "10.64.0.33"].into_iter().zip(expected) {
+            let ends = parse_hosts(local, "10.20.0.10").uplink(LISTED_PORT, 2);
+            assert_eq!(
+                passes_uplink(testbed, ends.build_udp(b"")),
+                is_expected,
+                "{local}"
+            );
+            assert_eq!(
+                passes_downlink(testbed, ends.reverse().build_udp(b"")),
+                is_expected,
+                "{local}"
+            );
+            testbed.hub_device.take_packets();
+        }
+    };
+    // Another router has the later certificate of this name.
+    testbed.hub.add_claim(&later);
+    let expiry = trenza_proto::resumable::Expiry {
+        deadline: Duration::from_secs(3),
+        max_extension: Duration::ZERO,
+    };
+    let claim = SessionClaim::new(later.clone());
+    let other = (testbed.hub).add_stream(
+        testbed.now,
+        &claim,
+        Class::Standard,
+        expiry,
+        Default::default(),
+    );
+    expect_addresses(testbed, [true, false]);
+    testbed.hub.remove_stream(&other);
+    // A renewal, and a return to the earlier certificate.
+    testbed.claim.set_networks(later.networks.clone());
+    expect_addresses(testbed, [false, true]);
+    testbed.claim.set_networks(build_claim().networks);
+    expect_addresses(testbed, [true, false]);
+    testbed.hub.remove_claim(&later);
+    expect_addresses(testbed, [true, false]);
+}
+
+#[test]
+fn a_vehicles_icmp_errors_pass_only_about_its_own_networks_and_from_them() {
+    const TOO_BIG: [u8; 2] = [3, 2];
+    for (hosts, foreign) in list_hosts()
+        .into_iter()
+        .zip(["10.64.0.33", "fd00:64:0:1::18"])
+    {
+        let testbed = &mut Testbed::new();
+        let foreign = Hosts {
+            local: foreign.parse().unwrap(),
+            ..hosts
+        };
+        let build_error = |sender: Hosts, quoted: Hosts| {
+            (sender.uplink(0, 0)).build_icmp(TOO_BIG, &quoted.downlink(1, 2).build_udp(b""))
+        };
+        for sender in [hosts, foreign] {
+            assert!(
+                testbed
+                    .send_uplink(&build_error(sender, foreign))
+                    .is_empty()
+            );
+            assert_eq!(
+                testbed.send_uplink(&build_error(sender, hosts)),
+                [build_error(hosts, hosts)]
+            );
+        }
+    }
+}
+
+#[test]
+fn an_error_from_a_router_outside_the_routes_gets_a_source_that_passes_rp_filter() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    let outside = parse_hosts("10.64.0.18", "192.0.2.7");
+    let build_error = |sender: Hosts, quoted: Hosts| {
+        (sender.downlink(0, 0)).build_icmp([3, 2], &quoted.uplink(1, 2).build_udp(b""))
+    };
+    assert_eq!(
+        testbed.send_downlink(&build_error(outside, hosts)),
+        [build_error(hosts, hosts)]
+    );
+    assert!(
+        testbed
+            .send_downlink(&build_error(hosts, outside))
+            .is_empty()
+    );
+}
+
+#[test]
+fn a_segment_of_an_unknown_connection_passes_only_once_the_device_has_confirmed_it() {
+    for hosts in list_hosts() {
+        let (testbed, ends) = (&mut Testbed::new(), hosts.uplink(40000, 443));
+        let segment = ends.reverse().build_segment(7, b"payload");
+        let [probe] = &testbed.send_downlink(&segment)[..] else {
+            panic!("expected one probe");
+        };
+        let (header, payload) =
+            etherparse::TcpHeader::from_slice(&probe[get_ip_length(probe)..]).unwrap();
+        assert!(payload.is_empty() && header.ack && !header.syn && !header.rst);
+        assert!(
+            testbed
+                .send_uplink(&ends.build_reset(header.acknowledgment_number))
+                .is_empty()
+        );
+        assert!(testbed.vehicle_device.take_packets().is_empty());
+        assert!(passes_uplink(testbed, ends.build_segment(1, b"")));
+        assert_eq!(
+            testbed.vehicle_device.take_packets(),
+            std::slice::from_ref(&segment)
+        );
+        assert!(passes_downlink(testbed, segment));
     }
 }
 

@@ -1,6 +1,8 @@
 //! Both ends of the tunnel, without a device: joined directly, and over the simulated transport.
 
+mod classes;
 mod direct;
+mod feeds;
 mod isolation;
 #[allow(dead_code)]
 #[path = "../../../trenza-proto/tests/protocol/network.rs"]

@@ -41,7 +41,7 @@ impl WindowSender {
     }
 
     fn act(&mut self, testbed: &mut Testbed) {
-        let ends = list_hosts()[0].uplink(5000, BULK_PORT);
+        let ends = list_hosts()[0].uplink(LISTED_PORT, BULK_PORT);
         let ends = if self.is_uplink { ends } else { ends.reverse() };
         let read_u32 = |bytes: &[u8]| u32::from_be_bytes(*bytes.first_chunk().unwrap());
         for packet in testbed.take_packets(self.is_uplink) {

@@ -57,13 +57,18 @@ fn a_new_inbound_list_resets_only_what_the_backend_has_opened() {
 }
 
 #[test]
-fn an_idle_connection_that_is_no_longer_listed_is_reset_at_its_next_segment() {
+fn an_idle_connection_that_is_no_longer_listed_is_reset_at_once_and_at_each_segment() {
     for hosts in list_hosts() {
         let (testbed, ends) = (&mut Testbed::new(), hosts.uplink(LISTED_PORT, 40000));
         accept_connection(testbed, ends);
         testbed.advance(Duration::from_hours(5));
         testbed.advance(Duration::from_hours(5));
-        edit_options(testbed, |options| options.inbound.clear());
+        assert_eq!(
+            edit_options(testbed, |options| options.inbound.clear())
+                .concat()
+                .len(),
+            2
+        );
         assert!(
             testbed
                 .send_uplink(&ends.build_segment(501, b"x"))
@@ -94,6 +99,9 @@ fn a_removed_route_resets_only_its_connections() {
     let [removed, kept] = list_hosts().map(|hosts| hosts.uplink(LISTED_PORT, 40000));
     accept_connection(testbed, removed);
     accept_connection(testbed, kept);
+    // Both lose their streams.
+    testbed.advance(Duration::from_hours(5));
+    testbed.advance(Duration::from_hours(5));
     let resets = edit_options(testbed, |options| drop(options.routes.drain(..1)));
     let expected = [(removed, 501), (removed.reverse(), 4)];
     assert_eq!(
@@ -119,4 +127,69 @@ fn open_flows_take_the_class_of_the_new_rules_in_both_directions() {
     testbed.send_downlink(&ends.reverse().build_segment(1, b"x"));
     let classes = Vec::from_iter(testbed.deliveries.iter().map(|(_, class)| *class));
     assert_eq!(classes, [Class::Bulk; 2]);
+}
+
+#[test]
+fn neither_many_other_flows_nor_a_restart_keep_a_withdrawn_connection_open() {
+    let hosts = list_hosts()[0];
+    let (accepted, opened) = (hosts.uplink(LISTED_PORT, 7), hosts.uplink(40000, 7));
+    let displace: fn(&mut Testbed) = |testbed| {
+        for port in 10_000..19_000 {
+            let ends = list_hosts()[0].uplink(LISTED_PORT, port);
+            testbed.send_downlink(&ends.reverse().build_udp(b"poll"));
+            testbed.send_uplink(&ends.build_udp(b"answer"));
+            accept_connection(testbed, ends);
+        }
+        edit_options(testbed, |options| options.inbound.clear());
+    };
+    let reload_after_restart: fn(&mut Testbed) = |testbed| {
+        testbed.restart_vehicle(build_vehicle_options());
+        edit_options(testbed, |options| options.inbound.clear());
+    };
+    let restart: fn(&mut Testbed) = |testbed| {
+        testbed.restart_vehicle(VehicleOptions {
+            inbound: Vec::new(),
+            ..build_vehicle_options()
+        })
+    };
+    for withdraw in [displace, reload_after_restart, restart] {
+        let testbed = &mut Testbed::new();
+        accept_connection(testbed, accepted);
+        testbed.send_uplink(&opened.build_syn());
+        testbed.send_downlink(&finish_tcp(opened.reverse().start_tcp(0).syn().ack(1), &[]));
+        withdraw(testbed);
+        for (ends, is_expected) in [(accepted, false), (opened, true)] {
+            let segments = [
+                ends.build_segment(501, b"x"),
+                ends.reverse().build_segment(4, b"x"),
+            ];
+            assert_eq!(
+                testbed.send_uplink(&segments[0]).contains(&segments[0]),
+                is_expected
+            );
+            assert_eq!(
+                testbed.send_downlink(&segments[1]).contains(&segments[1]),
+                is_expected
+            );
+            testbed.hub_device.take_packets();
+        }
+    }
+}
+
+#[test]
+fn the_devices_datagrams_do_not_reopen_a_withdrawn_flow() {
+    let (testbed, ends) = (
+        &mut Testbed::new(),
+        list_hosts()[0].uplink(LISTED_PORT, 6000),
+    );
+    let count_exchanged = |testbed: &mut Testbed| {
+        let count = testbed.send_downlink(&ends.reverse().build_udp(b"")).len();
+        testbed.send_uplink(&ends.build_udp(b""));
+        count
+    };
+    assert_eq!([(); 2].map(|()| count_exchanged(testbed)), [1, 1]);
+    edit_options(testbed, |options| options.inbound.clear());
+    assert_eq!([(); 2].map(|()| count_exchanged(testbed)), [0, 0]);
+    edit_options(testbed, |_| {});
+    assert_eq!(count_exchanged(testbed), 1);
 }

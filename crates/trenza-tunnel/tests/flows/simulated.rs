@@ -13,7 +13,9 @@ use trenza_proto::resumable::{
     Stream, StreamKind,
 };
 use trenza_proto::{Class, Direction, Instant};
-use trenza_tunnel::{DatagramStream, Hub, HubId, HubStream, StreamKey, StreamOpener, Vehicle};
+use trenza_tunnel::{
+    DatagramStream, Hub, HubId, HubStream, SessionClaim, StreamKey, StreamOpener, Vehicle,
+};
 
 use crate::network::Setup;
 use crate::packets::{
@@ -119,7 +121,7 @@ impl Testbed {
         );
         let create_hub = |_| {
             let hub = Hub::new(build_hub_options());
-            hub.record_claim(build_claim());
+            hub.add_claim(&build_claim());
             HubNode {
                 hub,
                 device: Device::default(),
@@ -270,10 +272,11 @@ impl Testbed {
                     let (stream, _) = node.streams.entry(attach.id.number).or_insert_with(|| {
                         let stream =
                             Rc::new(RefCell::new(Stream::accept(now, &attach, Arc::default())));
-                        let (name, sender) = (build_claim().name, Sender(Rc::clone(&stream)));
+                        let (claim, sender) =
+                            (SessionClaim::new(build_claim()), Sender(Rc::clone(&stream)));
                         (
                             stream,
-                            Some(node.hub.add_stream(now, &name, pipe.class, expiry, sender)),
+                            Some(node.hub.add_stream(now, &claim, pipe.class, expiry, sender)),
                         )
                     });
                     (stream.borrow_mut()).attach(now, &mut self.pipes, &attach, pipe);

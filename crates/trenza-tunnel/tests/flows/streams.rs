@@ -265,3 +265,86 @@ fn a_hub_without_streams_refuses_only_new_connections() {
         assert_eq!(testbed.hub_device.take_packets().len(), error_count);
     }
 }
+
+#[test]
+fn a_shared_stream_and_the_wait_for_a_session_hold_as_much_as_a_dedicated_stream() {
+    for is_connected in [true, false] {
+        let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+        for port in 1000..1300 {
+            testbed.send_uplink(&hosts.uplink(port, 5000).build_udp(b""));
+        }
+        if !is_connected {
+            testbed.vehicle.set_hubs(testbed.now, &[]);
+        }
+        let packet = hosts.uplink(2000, 5000).build_udp(&[0; 200]);
+        for _ in 0..20_000 {
+            testbed.read_from_vehicle_device(&mut prepend_virtio_header(&packet));
+        }
+        testbed.vehicle.set_hubs(testbed.now, &[HubId(0)]);
+        testbed.advance(Duration::from_secs(2));
+        testbed.deliver();
+        assert_eq!(testbed.hub_device.take_packets().len(), 20_000);
+    }
+}
+
+#[test]
+fn a_stream_that_closes_in_an_outage_takes_no_packet_with_it() {
+    // The last flow has a shared stream.
+    for (flow_count, idle_s) in [1, 300]
+        .into_iter()
+        .flat_map(|count| (0..35).map(move |s| (count, s)))
+    {
+        let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+        for port in 0..flow_count {
+            testbed.send_uplink(&hosts.uplink(1000 + port, 5000).build_udp(b"query"));
+        }
+        for _ in 0..idle_s {
+            testbed.advance(Duration::from_secs(1));
+            testbed.deliver();
+        }
+        let reply = hosts.downlink(999 + flow_count, 5000).build_udp(b"reply");
+        for _ in 0..2 {
+            testbed.read_from_hub_device(&mut prepend_virtio_header(&reply));
+        }
+        (0..40).for_each(|_| testbed.advance(Duration::from_secs(1)));
+        testbed.deliver();
+        assert_eq!(
+            testbed.vehicle_device.take_packets().len(),
+            2,
+            "{flow_count} flows, {idle_s} s"
+        );
+    }
+}
+
+#[test]
+fn all_fragments_of_a_flows_first_datagram_pass_while_only_realtime_does() {
+    for hosts in list_hosts() {
+        let testbed = &mut Testbed::new();
+        testbed.is_delivered = |_, class| class == Class::Realtime;
+        let datagram = hosts.downlink(LISTED_PORT, FEED_PORT).build_udp(&[7; 8000]);
+        let fragments = fragment_packet(&datagram, 1, 1232);
+        for fragment in &fragments {
+            testbed.read_from_hub_device(&mut prepend_virtio_header(fragment));
+        }
+        testbed.deliver();
+        assert_eq!(testbed.vehicle_device.take_packets(), fragments);
+    }
+}
+
+#[test]
+fn a_flow_loses_the_class_of_a_dscp_only_if_the_vehicle_had_set_that() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    for (port, is_uplink, expected) in [(80, true, Class::Standard), (81, false, Class::Realtime)] {
+        let ends = hosts.uplink(LISTED_PORT, port);
+        let first = if is_uplink { ends } else { ends.reverse() };
+        trace_packet(
+            testbed,
+            &set_traffic_class(first.build_udp(b""), 46 << 2),
+            is_uplink,
+        );
+        assert_eq!(
+            trace_packet(testbed, &ends.build_udp(b""), true).1,
+            expected
+        );
+    }
+}

@@ -89,6 +89,14 @@ impl Sessions {
         Vec::from_iter(dialers.values().map(|(_, dialer)| Arc::clone(dialer)))
     }
 
+    /// Whether `class` has a connection on which any link works.
+    pub fn has_connection(&self, class: Class) -> bool {
+        let dialers = self.dialers.lock().unwrap();
+        let connection = (dialers.get(&class))
+            .and_then(|(_, dialer)| dialer.watch_connection().borrow().clone());
+        connection.is_some_and(|connection| !connection.is_stalled())
+    }
+
     /// Resets all streams, and returns their clients.
     pub fn stop(&self) -> Vec<Client> {
         let clients = self.clients.lock().unwrap().take().unwrap_or_default();

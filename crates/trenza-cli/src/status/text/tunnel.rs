@@ -1,7 +1,7 @@
 //! The text report's section on the IP tunnel.
 
 use indicatif::DecimalBytes;
-use trenza_wire::status::{PacketTotals, TunnelStatus};
+use trenza_wire::status::{ConnectionState, PacketTotals, TunnelStatus};
 
 /// `peer_name` is what the other ends are, in the plural.
 pub fn format_tunnel(tunnel: Option<&TunnelStatus>, peer_name: &str) -> String {
@@ -32,9 +32,7 @@ pub fn format_tunnel(tunnel: Option<&TunnelStatus>, peer_name: &str) -> String {
     }
     match &tunnel.error {
         Some(error) => lines.push(format!("Error: {error}")),
-        None if !tunnel.up => {
-            lines.push("Error: no connector answers; each gateway's [tunnel] must name one".into())
-        }
+        None if !tunnel.up => lines.push(format!("Error: {}", describe_outage(tunnel))),
         None => {}
     }
     lines.extend(
@@ -44,4 +42,17 @@ pub fn format_tunnel(tunnel: Option<&TunnelStatus>, peer_name: &str) -> String {
             .map(|warning| format!("Warning: {warning}")),
     );
     lines.join("\n")
+}
+
+/// Why an agent's tunnel has no session. Only a gateway that answers can lack a connector.
+fn describe_outage(tunnel: &TunnelStatus) -> String {
+    let mut connections = tunnel.connections.iter();
+    if (connections.clone()).any(|each| each.state == ConnectionState::Connected) {
+        return "a gateway answers, but no connector: they are down, refuse this vehicle, or are missing from the gateway's [tunnel]".into();
+    }
+    let dialling = connections.find(|each| each.state == ConnectionState::Connecting);
+    match dialling.and_then(|each| each.last_error.as_ref()) {
+        Some(error) => format!("no connection to a gateway: {error}"),
+        None => "no gateway answers".into(),
+    }
 }

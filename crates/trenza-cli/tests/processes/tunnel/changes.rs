@@ -1,9 +1,14 @@
 //! Changes that a running tunnel follows.
 
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+
 use rustix::process::Signal;
 use toml::{Table, toml};
+use trenza_testbed::WAIT_TIMEOUT;
 
 use super::network::{BACKEND, DEVICE, Network};
+use super::traffic::RecordStream;
 use crate::certificate_time::FAKETIME_LIBRARY;
 use crate::operations::{get_status, wait_for_status, wait_until};
 
@@ -86,4 +91,36 @@ fn sighup_replaces_the_rules_the_inbound_list_and_the_routes() {
     set_key(&mut network, "routes", routes);
     wait_until("the added route", || has_route(&network));
     assert!(network.device().can_ping(BACKEND));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_restart_with_another_inbound_list_ends_only_the_withdrawn_connection() {
+    let inbound = toml! { inbound = [{ local_port = 50022 }, { local_port = 50023 }] };
+    let mut network = Network::start_small(inbound);
+    let [withdrawn, listed] = [50022, 50023]
+        .map(|port| RecordStream::connect(&network.backend, network.device(), DEVICE, port));
+    // Only the backend sends on this one, so the new agent has to ask the device about it.
+    let listener = (network.backend.namespace).enter(|| TcpListener::bind((BACKEND, 443)).unwrap());
+    let mut client =
+        (network.device().namespace).enter(|| TcpStream::connect((BACKEND, 443)).unwrap());
+    let mut server = listener.accept().unwrap().0;
+    let vehicle = &mut network.vehicles[0];
+    let path = vehicle
+        .agent
+        .state_directory()
+        .join("tunnel-listeners.json");
+    wait_until("the saved listeners", || {
+        std::fs::read_to_string(&path).is_ok_and(|text| text.contains("50023"))
+    });
+    vehicle.agent.kill();
+    vehicle.agent.remove_config_key("tunnel").unwrap();
+    vehicle
+        .configure_tunnel(toml! { routes = ["10.20.0.0/24"] inbound = [{ local_port = 50023 }] });
+    vehicle.start_agent();
+    withdrawn.wait_for_failure();
+    listed.wait_for_delivery();
+    server.write_all(b"response").unwrap();
+    client.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    client.read_exact(&mut [0; 8]).unwrap();
 }

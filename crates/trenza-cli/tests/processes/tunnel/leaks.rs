@@ -137,3 +137,29 @@ fn a_connectors_host_sends_no_packet_for_a_vehicle_elsewhere() {
     assert!(!hub.host.can_ping(DEVICE));
     assert_eq!(hub.host.read_counter("leaks"), 0);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_vehicle_enrols_at_a_server_in_its_routes_that_no_tunnel_reaches() {
+    let mut network = Network::new(1, 1, 1, Table::new());
+    let script = "trenza cert serve --listen 10.20.0.3:8443";
+    let _server = network.internet.spawn_server("server", 8443, script);
+    let enrol = |network: &Network| {
+        (network.internet)
+            .run("trenza cert token --name vehicle-0 --network 10.64.0.16/28 > token");
+        (network.vehicles[0].router).run(
+            "trenza enroll --config vehicle-0.toml --url https://10.20.0.3:8443 --token-file token --replace",
+        );
+    };
+    // As at boot, the uplinks get their routes only after the block.
+    network.vehicles[0].router.run(
+        "echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter; ip route flush 0/0
+        trenza tunnel block --config vehicle-0.toml; ip route add default via 100.64.0.1",
+    );
+    enrol(&network);
+    network.vehicles[0].start_agent();
+    enrol(&network);
+    join_overlapping_network(&network);
+    network.vehicles[0].router.run("ip link set wwan0 down");
+    enrol(&network);
+}

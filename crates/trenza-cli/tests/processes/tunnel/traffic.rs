@@ -65,6 +65,13 @@ impl RecordStream {
         })
     }
 
+    /// Waits until both ends have an error.
+    pub fn wait_for_failure(&self) {
+        wait_until("the connection's failure", || {
+            (self.directions.iter()).all(|arrivals| arrivals.lock().unwrap().is_err())
+        });
+    }
+
     fn list_arrivals(&self) -> [Vec<Instant>; 2] {
         self.directions
             .each_ref()

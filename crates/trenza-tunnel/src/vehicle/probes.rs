@@ -1,0 +1,101 @@
+//! Asks a device whether it has a TCP connection that the filter does not know, as after a restart.
+//!
+//! Invariant: until the device has answered, it gets no byte that the backend has chosen but the addresses and ports,
+//! and the backend learns nothing.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use trenza_proto::Instant;
+
+use crate::counters::{Counters, DropReason};
+use crate::flow::{Direction, FlowKey};
+use crate::io::StreamKey;
+use crate::packet::reset::build_acknowledgment;
+use crate::packet::{OwnedPacket, Packet};
+
+/// How long a segment waits for the device's answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_HELD_BYTES: usize = 256 << 10;
+const MAX_HELD_COUNT: usize = 256;
+/// A device without the connection answers with a RST that has this sequence number (RFC 9293 section 3.10.7.1).
+const PROBE_ACKNOWLEDGMENT: u32 = 0x7472_656e;
+/// Puts the probe before any window, so that a device with the connection answers with an ACK (section 3.10.7.4).
+const PROBE_SEQUENCE_OFFSET: u32 = 1 << 30;
+
+struct HeldSegment {
+    flow: FlowKey,
+    arrival_time: Instant,
+    stream: StreamKey,
+    packet: OwnedPacket,
+    length: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Probes {
+    /// Oldest first.
+    held: VecDeque<HeldSegment>,
+    held_bytes: usize,
+}
+
+impl Probes {
+    /// Holds a `packet` that has arrived on `stream`. Returns the probe for the device, unless its flow has had one.
+    pub fn hold_segment(
+        &mut self,
+        now: Instant,
+        stream: StreamKey,
+        packet: &Packet,
+        counters: &Counters,
+    ) -> Option<OwnedPacket> {
+        let (flow, length) = (packet.get_flow(Direction::Downlink), packet.bytes().len());
+        let is_first = self.held.iter().all(|held| held.flow != flow);
+        self.held_bytes += length;
+        self.held.push_back(HeldSegment {
+            flow,
+            arrival_time: now,
+            stream,
+            packet: packet.to_owned(),
+            length,
+        });
+        self.remove_old(now, counters);
+        let sequence = (packet.headers.get_tcp()).map_or(0, |tcp| tcp.sequence);
+        let numbers = (
+            sequence.wrapping_sub(PROBE_SEQUENCE_OFFSET),
+            PROBE_ACKNOWLEDGMENT,
+        );
+        is_first.then(|| build_acknowledgment(&flow, Direction::Downlink, numbers))?
+    }
+
+    /// Returns the segments that have waited for this `packet` from the device.
+    pub fn take_segments(&mut self, packet: &Packet) -> Vec<(StreamKey, OwnedPacket)> {
+        let flow = packet.get_flow(Direction::Uplink);
+        let is_answer =
+            (packet.headers.get_tcp()).is_some_and(|tcp| !tcp.is_reset && !tcp.is_opening);
+        if !is_answer || self.held.iter().all(|held| held.flow != flow) {
+            return Vec::new();
+        }
+        let (matching, others): (VecDeque<_>, _) =
+            (self.held.drain(..)).partition(|held| held.flow == flow);
+        self.held = others;
+        self.held_bytes -= matching.iter().map(|held| held.length).sum::<usize>();
+        Vec::from_iter(matching.into_iter().map(|held| (held.stream, held.packet)))
+    }
+
+    /// Applies the limits on time and memory.
+    pub fn remove_old(&mut self, now: Instant, counters: &Counters) {
+        while let is_full = (self.held_bytes > MAX_HELD_BYTES || self.held.len() > MAX_HELD_COUNT)
+            && let Some(held) =
+                (self.held).pop_front_if(|held| is_full || now - held.arrival_time > ANSWER_TIMEOUT)
+        {
+            self.held_bytes -= held.length;
+            counters.record_drop(DropReason::Filtered);
+        }
+    }
+}
+
+/// Whether `packet` is a device's answer that it lacks a probed connection.
+pub(super) fn is_probe_refusal(packet: &Packet) -> bool {
+    (packet.headers.get_tcp()).is_some_and(|tcp| {
+        tcp.is_reset && tcp.acknowledgment.is_none() && tcp.sequence == PROBE_ACKNOWLEDGMENT
+    })
+}
