@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use trenza_wire::status::{Event, EventKind, LogCursor, StallCause, StallEvent};
+use trenza_wire::status::{
+    AgentState, Event, EventKind, LinkState, LogCursor, StallCause, StallEvent,
+};
 
 use super::*;
 use crate::record::DAY_MS;
@@ -329,4 +331,89 @@ fn overlapping_stalls_are_one_with_the_earliest_measured_cause() {
         ),
         expected
     );
+}
+
+fn describe_stalls(mut events: Vec<Event>) -> Vec<String> {
+    events.sort_by_key(|event| event.time_ms);
+    let stalls = (merge_stalls(events).into_iter()).filter(|event| event.get_stall().is_some());
+    Vec::from_iter(stalls.map(|event| format!("{}: {event}", event.time_ms)))
+}
+
+fn create_link_event(time_s: i64, link: &str, state: LinkState, reason: Option<&str>) -> Event {
+    let (link, reason) = (link.into(), reason.map(Into::into));
+    Event::new(
+        time_s * 1000,
+        EventKind::Link {
+            link,
+            state,
+            reason,
+        },
+    )
+}
+
+#[test]
+fn a_delayed_report_does_not_prolong_a_stall() {
+    use StallCause::{NoLink, Unknown};
+    for (cause, start_s, duration_s, has_ended, expected_s) in [
+        (NoLink, 12, 8, true, 8),
+        (NoLink, 12, 7, false, 8),
+        (NoLink, 9, 8, true, 8),
+        (NoLink, 15, 8, true, 8),
+        (Unknown, 12, 8, true, 8),
+        (NoLink, 17, 5, true, 12),
+    ] {
+        let copy = create_stall(start_s, duration_s, Unknown, has_ended);
+        assert_eq!(
+            describe_stalls(vec![create_stall(10, 8, cause, true), copy]),
+            [format!("10000: {expected_s}.0 s, cause {cause}")]
+        );
+    }
+}
+
+#[test]
+fn a_measured_end_replaces_one_that_a_restart_has_inferred() {
+    let [open, mut inferred, measured] = [(60, false), (20, true), (8, true)]
+        .map(|(duration_s, has_ended)| create_stall(10, duration_s, StallCause::NoLink, has_ended));
+    if let EventKind::Stall(stall) = &mut inferred.kind {
+        stall.later_causes.push(StallCause::AgentRestart);
+    }
+    assert!(open.get_version() < inferred.get_version());
+    assert!(inferred.get_version() < measured.get_version());
+}
+
+#[test]
+fn a_stall_names_the_links_that_had_failed_or_were_weak() {
+    use LinkState::{Down, Failed, Healthy};
+    use StallCause::{AgentRestart, Gateway, Service};
+    let state = AgentState::Started;
+    let create_start = |time_s: i64| Event::new(time_s * 1000, EventKind::Agent { state });
+    let mut flapping = create_link_event(60, "b", Healthy, None);
+    flapping.notes.skipped_count = Some(9);
+    let events = vec![
+        create_link_event(1, "a", Down, Some("no address")),
+        create_link_event(1, "b", Healthy, None),
+        create_stall(10, 5, Service, true),
+        create_link_event(12, "b", Healthy, Some("slow")),
+        create_link_event(20, "a", Healthy, None),
+        create_link_event(20, "b", Healthy, None),
+        create_stall(30, 5, Gateway, true),
+        create_link_event(40, "b", Healthy, None),
+        create_stall(50, 5, Service, true),
+        flapping,
+        create_link_event(65, "a", Failed, None),
+        create_stall(70, 5, AgentRestart, true),
+        create_start(73),
+        create_stall(80, 9, AgentRestart, true),
+        create_link_event(81, "a", Failed, None),
+        create_link_event(81, "b", Failed, None),
+        create_start(85),
+    ];
+    let expected = [
+        "10000: 5.0 s, cause service; failed: a; weak: b",
+        "30000: 5.0 s, cause gateway",
+        "50000: 5.0 s, cause service; weak: b",
+        "70000: 5.0 s, cause agent_restart; failed: a",
+        "80000: 9.0 s, cause no_link, then agent_restart; failed: a, b",
+    ];
+    assert_eq!(describe_stalls(events), expected);
 }

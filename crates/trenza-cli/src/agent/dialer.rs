@@ -333,6 +333,11 @@ impl Dialer {
         (self.notice_time.lock().unwrap().replace(time) != Some(time)).then_some(delay)
     }
 
+    /// Why there is no connection although a gateway has answered the latest attempt.
+    pub fn get_refusal(&self) -> Option<String> {
+        (self.get_pool().get_last_refusal()).filter(|_| self.get_connection_id().is_none())
+    }
+
     pub fn get_status(&self) -> ConnectionStatus {
         let connection = self.connection.borrow().clone();
         ConnectionStatus {

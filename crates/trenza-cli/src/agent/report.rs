@@ -1,5 +1,6 @@
 //! Sends the vehicle's reports to the gateway that has its feed.
 
+mod delay_source;
 mod drop_meter;
 mod events;
 mod feed_history;
@@ -20,6 +21,7 @@ use trenza_wire::status::{RealtimeStatus, VehicleReport};
 use self::events::Recorder;
 use self::monitor::Monitor;
 use super::Agent;
+use super::dialer::Dialer;
 use crate::config::AgentConfig;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -120,15 +122,27 @@ impl Agent {
         }
     }
 
-    /// The working connection of the highest class, so that reports need none of their own.
-    fn find_report_connection(&self) -> Option<Connection> {
+    /// Applies `read_value` to the dialers of the forwards, the tunnel and the uploads.
+    fn map_dialers<T>(&self, read_value: impl FnMut(&Dialer) -> Option<T>) -> Vec<T> {
         let forwards = self.list_forwards();
         let forwards = forwards.iter().map(|forward| &*forward.dialer);
         let tunnel = Vec::from_iter(self.tunnel.iter().flat_map(|tunnel| tunnel.list_dialers()));
         let dialers = (forwards.chain(tunnel.iter().map(|dialer| &**dialer)))
             .chain(self.uploads.get_dialer());
-        let connections = dialers.filter_map(|dialer| dialer.watch_connection().borrow().clone());
-        connections.min_by_key(|connection| (connection.is_stalled(), connection.default_class()))
+        dialers.filter_map(read_value).collect()
+    }
+
+    /// The working connection of the highest class, so that reports need none of their own.
+    fn find_report_connection(&self) -> Option<Connection> {
+        let connections = self.map_dialers(|dialer| dialer.watch_connection().borrow().clone());
+        (connections.into_iter())
+            .min_by_key(|connection| (connection.is_stalled(), connection.default_class()))
+    }
+
+    /// Why the highest class has no connection, if a gateway has answered its latest attempt.
+    fn find_refusal(&self) -> Option<String> {
+        let refusals = self.map_dialers(|dialer| Some((dialer.class, dialer.get_refusal())));
+        refusals.into_iter().min_by_key(|(class, _)| *class)?.1
     }
 
     async fn run_report_loop(&self) {

@@ -104,6 +104,13 @@ pub struct StallEvent {
     /// Whether the vehicle had no feed, and only lacked a link.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_idle: bool,
+    /// The links that were down or did not answer during the stall. A listing derives them from the
+    /// links' events, so they are neither stored nor sent.
+    #[serde(skip_deserializing, skip_serializing_if = "Vec::is_empty")]
+    pub failed_links: Vec<String>,
+    /// The same for the other links that were slow or unstable.
+    #[serde(skip_deserializing, skip_serializing_if = "Vec::is_empty")]
+    pub weak_links: Vec<String>,
 }
 
 /// What was measured during a stall.
@@ -167,7 +174,13 @@ impl Event {
     /// It rises when a stall grows or ends, and when the time is corrected.
     pub fn get_version(&self) -> i64 {
         let progress = self.get_stall().map_or(0, |stall| {
-            stall.duration_ms.min(MAX_TIME_MS) + u64::from(stall.has_ended) * 2 * MAX_TIME_MS
+            // The agent's next process prolongs a stall whose end was sent but not stored.
+            let rank = match stall.later_causes.last() {
+                _ if !stall.has_ended => 0,
+                Some(StallCause::AgentRestart) => 1,
+                _ => 2,
+            };
+            stall.duration_ms.min(MAX_TIME_MS - 1) + rank * MAX_TIME_MS
         });
         2 * progress.cast_signed() + i64::from(self.notes.boot_time.is_none())
     }
@@ -215,7 +228,13 @@ impl fmt::Display for StallEvent {
         let suffix = if self.is_idle { " without a feed" } else { "" };
         write!(formatter, "{prefix}{seconds:.1} s{suffix}, cause {cause}")?;
         (self.detail.iter()).try_for_each(|detail| write!(formatter, " ({detail})"))?;
-        (self.later_causes.iter()).try_for_each(|cause| write!(formatter, ", then {cause}"))
+        (self.later_causes.iter()).try_for_each(|cause| write!(formatter, ", then {cause}"))?;
+        for (label, links) in [("failed", &self.failed_links), ("weak", &self.weak_links)] {
+            if !links.is_empty() {
+                write!(formatter, "; {label}: {}", links.join(", "))?;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -107,6 +107,17 @@ impl Pool {
         last_error.as_ref().map(ToString::to_string)
     }
 
+    /// The latest error, if either end has refused the other.
+    pub fn get_last_refusal(&self) -> Option<String> {
+        use ConnectionError::{PeerTransport, Transport, VersionMismatch};
+        match &*self.last_error.lock().unwrap() {
+            Some(error @ (Transport(_) | PeerTransport(_) | VersionMismatch)) => {
+                Some(error.to_string())
+            }
+            _ => None,
+        }
+    }
+
     /// Returns a connection to a gateway that is not `avoided`, and dials only if the pool has none.
     pub async fn find_detour(&self, avoided: &[GatewayId]) -> Option<Lease> {
         let find_lease = || {

@@ -26,7 +26,7 @@ use trenza_wire::status::{
 use self::age_levels::AgeLevels;
 use self::changes::ChangeFilter;
 use self::clock::{EventClock, read_boot_time_ms};
-pub use self::stalls::{FeedMeasurement, find_cause};
+pub use self::stalls::{Cause, FeedMeasurement};
 use self::stalls::{StallTracker, close_inherited_stall};
 use crate::agent::Agent;
 

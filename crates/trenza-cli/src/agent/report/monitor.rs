@@ -11,8 +11,9 @@ use trenza_wire::status::{
     VehicleReport,
 };
 
+use super::delay_source::{DelayClassifier, DelaySample, DelaySource, find_cause, has_good_link};
 use super::drop_meter::{DatagramCounts, DropMeter};
-use super::events::{FeedMeasurement, find_cause};
+use super::events::FeedMeasurement;
 use super::feed_history::FeedHistory;
 use crate::agent::Agent;
 use crate::config::{AgentConfig, ClassName, LinkConfig};
@@ -35,9 +36,7 @@ pub struct Monitor {
     /// The configuration by which `links` and `drop_meters` are indexed.
     config: Option<Arc<AgentConfig>>,
     history: FeedHistory,
-    /// It stays set while the feed is late, because backpressure later holds the bytes on the vehicle
-    /// whatever the cause.
-    is_late_in_backend: bool,
+    classifier: DelayClassifier,
     /// It is a time since boot, so that the uptime keeps pace with a gateway's clock in a suspend.
     start_time: Duration,
     sample_time: Instant,
@@ -126,7 +125,7 @@ impl Monitor {
         Self {
             config: None,
             history: FeedHistory::default(),
-            is_late_in_backend: false,
+            classifier: DelayClassifier::default(),
             start_time: read_boot_time(),
             sample_time: now,
             links: Vec::new(),
@@ -154,15 +153,21 @@ impl Monitor {
         let sent_bytes = feeds.iter().map(|feed| feed.sent_bytes).sum();
         let delay = self.history.record_sample(now, age, sent_bytes, rtt);
         let mut feed = self.history.get_status(now);
-        let is_late_on_links = transport.age >= age / 2;
-        let is_connected = feeds
-            .iter()
-            .any(|feed| feed.age == age && feed.is_connected);
-        self.is_late_in_backend =
-            feed.late && (self.is_late_in_backend || (is_connected && !is_late_on_links));
-        feed.late_in_backend = self.is_late_in_backend;
-        feed.has_unknown_cause =
-            feed.late && !feed.late_in_backend && !(is_connected && is_late_on_links);
+        let links = links.into_iter().zip(&config.links).zip(&mut self.links);
+        let links = Vec::from_iter(
+            links.map(|((status, config), record)| summarize_link(now, status, config, record)),
+        );
+        let source = self.classifier.classify_sample(&DelaySample {
+            time: now,
+            feed_age: age,
+            transport_age: transport.age,
+            rtt: rtt.unwrap_or_default(),
+            is_late: feed.late,
+            is_connected: (feeds.iter()).any(|feed| feed.age == age && feed.is_connected),
+            has_good_link: has_good_link(&links),
+        });
+        feed.late_in_backend = feed.late && source == DelaySource::Backend;
+        feed.has_unknown_cause = feed.late && source == DelaySource::Unknown;
         // An unused forward must not hide what is known about the others.
         let worst = (feeds.iter()).min_by_key(|feed| (!feed.is_active, feed.service_state));
         feed.service_state = worst.map(|feed| feed.service_state);
@@ -181,15 +186,12 @@ impl Monitor {
                 .map(|fault| fault.to_string()),
         );
 
-        let links = links.into_iter().zip(&config.links).zip(&mut self.links);
         let credentials = CredentialStatus::from(credentials);
         let report = VehicleReport {
             uptime_ms: uptime.as_millis() as u64,
             feed,
             warnings,
-            links: links
-                .map(|((status, config), record)| summarize_link(now, status, config, record))
-                .collect(),
+            links,
             stall_count: self.history.stall_count,
             stalls: self.history.list_stalls(now),
             certificate_expires_in_s: credentials.expires_in_s,
@@ -202,11 +204,7 @@ impl Monitor {
             has_feed: report.feed.age_ms.is_some(),
             sent_bytes,
             stall: self.history.get_latest_stall(),
-            cause: find_cause(
-                &report,
-                &link_stats,
-                is_connected.then_some(is_late_on_links),
-            ),
+            cause: find_cause(&report, &link_stats, source, agent.find_refusal()),
         };
         let routes = agent.describe_routes(&link_stats);
         (agent.reporter.recorder).record_sample(

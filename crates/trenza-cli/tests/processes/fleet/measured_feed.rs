@@ -184,14 +184,13 @@ impl MeasuredFeed {
                 if is_hung.load(Relaxed) {
                     return;
                 }
-                sockets.extend(listener.accept().map(|(socket, _)| socket));
-                for socket in &mut sockets {
+                sockets.extend(listener.accept().map(|(socket, _)| (socket, Vec::new())));
+                for (socket, input) in &mut sockets {
                     socket.set_nonblocking(true).unwrap();
-                    while socket.peek(&mut buffer).is_ok_and(|n| n == SAMPLE_LENGTH) {
-                        if socket.read_exact(&mut buffer).is_ok() {
-                            record_sample(&buffer);
-                        }
-                    }
+                    // A part of a sample that stayed in the socket would count as unread.
+                    let _ = socket.read_to_end(input);
+                    input.chunks_exact(SAMPLE_LENGTH).for_each(&record_sample);
+                    input.drain(..input.len() - input.len() % SAMPLE_LENGTH);
                 }
             })
         });

@@ -138,3 +138,102 @@ fn the_events_of_a_direct_feed_mention_no_connector() {
         );
     }
 }
+
+/// Returns the stalls in the history of `node`, once one has ended.
+fn wait_for_stalls(node: &Node) -> Vec<Value> {
+    wait_for_event(node, json!({"type": "stall", "has_ended": true}));
+    select_events(&list_events(node, &[]), &json!({"type": "stall"}))
+}
+
+fn list_causes(stall: &Value) -> Vec<&str> {
+    let later_causes = stall["later_causes"].as_array().into_iter().flatten();
+    let causes = [&stall["cause"]].into_iter().chain(later_causes);
+    Vec::from_iter(causes.filter_map(Value::as_str))
+}
+
+/// Keeps the first link dead, and gives the second `config` several times.
+fn assert_links_blamed(route: Route, seed: u64, config: &LinkConfig) {
+    let mut feed = MeasuredFeed::start(route, seed, |_| {});
+    feed.testbed.network.set_outage(0, 0, &Direction::BOTH);
+    let (network, agent) = (&feed.testbed.network, &feed.testbed.agents[0]);
+    let set_config = |config: &LinkConfig| {
+        network.update_link(0, 1, |link, now| link.set_config(now, config.clone()));
+    };
+    wait_for_event(agent, json!({"link": "wifi", "state": "failed"}));
+    for duration_s in [3, 5, 8] {
+        set_config(config);
+        sleep(Duration::from_secs(duration_s));
+        set_config(&LinkConfig::new(
+            10_000_000,
+            10_000_000,
+            Duration::from_millis(50),
+        ));
+        wait_until("the feed", || feed.get_age() < Duration::from_millis(500));
+        sleep(Duration::from_secs(2));
+    }
+    for stall in wait_for_stalls(agent) {
+        println!("{}", stall["description"]);
+        let is_link_cause = |cause: &&str| ["no_link", "slow_link", "connection"].contains(cause);
+        assert!(list_causes(&stall).iter().all(is_link_cause), "{stall}");
+        assert!(
+            stall["failed_links"].to_string().contains("wifi"),
+            "{stall}"
+        );
+    }
+}
+
+#[test]
+fn a_weak_last_link_is_blamed_on_no_gateway_or_connector() {
+    let rtt = Duration::from_millis(50);
+    let slow = LinkConfig::new(8000, 10_000_000, rtt);
+    let lossy = LinkConfig::new(10_000_000, 10_000_000, rtt)
+        .with_channels(|channel| channel.loss_probability = 0.7);
+    std::thread::scope(|scope| {
+        for (seed, config) in [(1, &slow), (2, &lossy)] {
+            for route in [Route::DIRECT_TCP, Route::CONNECTOR_TCP] {
+                scope.spawn(move || assert_links_blamed(route, seed, config));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_refused_certificate_is_a_fault_of_the_connection() {
+    let feed = MeasuredFeed::start(Route::DIRECT_TCP, 7, |_| {});
+    let arguments = "revoke --directory pki --name ambulance-001";
+    run_successfully(&mut create_cert_command(&feed.testbed, arguments));
+    let agent = &feed.testbed.agents[0];
+    let mut stall = Value::Null;
+    wait_until("a stall of 6 s", || {
+        stall = wait_for_event(agent, json!({"type": "stall", "has_ended": false}));
+        stall["duration_ms"].as_u64() > Some(6000)
+    });
+    assert_eq!(list_causes(&stall), ["connection"], "{stall}");
+    assert!(stall["detail"].to_string().contains("Revoked"), "{stall}");
+}
+
+#[test]
+fn an_outage_is_the_cause_although_the_agent_dies_early_in_it() {
+    let mut feed = MeasuredFeed::start(Route::DIRECT_TCP, 7, |_| {});
+    feed.set_outages(&Direction::BOTH);
+    // On a busy machine, the agent needs longer to find and store the failures.
+    let (start, database) = (Instant::now(), feed.testbed.agents[0].state_directory());
+    wait_until("the stored failures", || {
+        let read_file = |name| std::fs::read(database.join(name)).unwrap_or_default();
+        let bytes = ["events.db", "events.db-wal"].map(read_file).concat();
+        let text = String::from_utf8_lossy(&bytes);
+        (["wifi", "cellular-a"].iter())
+            .all(|link| text.contains(&format!(r#""link":"{link}","state":"failed""#)))
+    });
+    println!("stored after {:?}", start.elapsed());
+    sleep(Duration::from_millis(100));
+    feed.testbed.agents[0].kill();
+    feed.set_outages(&[]);
+    sleep(Duration::from_secs(3));
+    feed.testbed.agents[0].start().unwrap();
+    for gateway in &feed.testbed.gateways {
+        let pattern = json!({"cause": "no_link", "has_ended": true});
+        let stall = wait_for_event(gateway, pattern);
+        assert_eq!(list_causes(&stall)[..2], ["no_link", "agent_restart"]);
+    }
+}

@@ -3,11 +3,8 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use trenza::{LinkHealth, LinkStats};
-use trenza_wire::control::ServiceState;
 use trenza_wire::status::{
-    Event, EventKind, LinkState, PARKED_DURATION_MS, Resumption, StallCause, StallEvent,
-    VehicleLinkStatus, VehicleReport,
+    Event, EventKind, PARKED_DURATION_MS, Resumption, StallCause, StallEvent,
 };
 
 /// A condition that lasts this long is a cause even if another lasts longer. The detection of a link's
@@ -31,61 +28,6 @@ pub struct FeedMeasurement {
     pub stall: Option<Range<Instant>>,
     /// What would explain a delay now.
     pub cause: Cause,
-}
-
-/// `is_late_on_links` is `None` until a gateway has been reachable for long enough to tell.
-pub fn find_cause(
-    report: &VehicleReport,
-    link_stats: &[LinkStats],
-    is_late_on_links: Option<bool>,
-) -> Cause {
-    let feed = &report.feed;
-    let has_feed_link = report.links.iter().any(|link| !link.bars_feed);
-    let carries_feed = |link: &&VehicleLinkStatus| !link.bars_feed || !has_feed_link;
-    let links = report.links.iter().filter(carries_feed);
-    let answering_links = link_stats.iter().filter(|stats| {
-        let link = report.links.get(usize::from(stats.route.interface.0));
-        stats.health == LinkHealth::Healthy
-            && stats.path_count > 0
-            && link.filter(carries_feed).is_some()
-    });
-    if answering_links.clone().count() == 0 {
-        let states = links.map(|link| match link.state {
-            LinkState::Down => format!("{} is down", link.name),
-            _ => format!("no answer on {}", link.name),
-        });
-        return (StallCause::NoLink, Some(Vec::from_iter(states).join(", ")));
-    }
-    if answering_links.clone().all(|link| link.standby) {
-        return (StallCause::Gateway, Some("only the standby answers".into()));
-    }
-    // The gateway that answers need not be the standby: it may carry another class, such as uploads.
-    let has_silent_gateway = link_stats.iter().any(|stats| {
-        let mut others = answering_links.clone();
-        stats.path_count > 0
-            && !stats.standby
-            && others.all(|other| other.route.remote != stats.route.remote)
-    });
-    match (feed.service_state, is_late_on_links) {
-        (Some(ServiceState::Blocked), _) => (StallCause::Service, Some("it does not read".into())),
-        (Some(ServiceState::Unhealthy), _) => (StallCause::Service, feed.error.clone()),
-        _ if feed.error.is_some() => (StallCause::Connection, feed.error.clone()),
-        (_, Some(false)) => (
-            StallCause::Connector,
-            Some("the links deliver, but nothing confirms".into()),
-        ),
-        (_, Some(true)) => {
-            let names = links
-                .filter(|link| link.is_working())
-                .map(|link| &*link.name);
-            (StallCause::SlowLink, Some(Vec::from_iter(names).join(", ")))
-        }
-        (_, None) if has_silent_gateway => (
-            StallCause::Gateway,
-            Some("only another gateway answers".into()),
-        ),
-        (_, None) => (StallCause::Unknown, None),
-    }
 }
 
 /// A new version of the stall `id`, which began at `start_ms` since boot.
@@ -216,16 +158,18 @@ impl StallTracker {
     }
 
     fn describe_stall(&self, update: &mut StallUpdate, end_ms: i64) {
-        let longest_ms = self
-            .causes
-            .iter()
-            .map(|(_, duration_ms, _)| *duration_ms)
-            .max();
+        let sum_durations = |kinds: &[StallCause]| -> i64 {
+            let causes = (self.causes.iter()).filter(|((cause, _), ..)| kinds.contains(cause));
+            causes.map(|(_, duration_ms, _)| duration_ms).sum()
+        };
+        // Links that fail for longer than a gateway seems to also explain that gateway's silence.
+        let excludes_gateway = sum_durations(&[StallCause::NoLink, StallCause::SlowLink])
+            > sum_durations(&[StallCause::Gateway]).max(MIN_CAUSE_DURATION_MS);
+        let causes = (self.causes.iter())
+            .filter(|((cause, _), ..)| !(excludes_gateway && *cause == StallCause::Gateway));
+        let longest_ms = causes.clone().map(|(_, duration_ms, _)| *duration_ms).max();
         let min_duration_ms = longest_ms.unwrap_or(0).min(MIN_CAUSE_DURATION_MS);
-        let causes = self
-            .causes
-            .iter()
-            .filter(|(_, duration_ms, _)| *duration_ms >= min_duration_ms);
+        let causes = causes.filter(|(_, duration_ms, _)| *duration_ms >= min_duration_ms);
         let mut causes = causes.map(|(cause, ..)| cause.clone());
         let stall = &mut update.stall;
         (stall.cause, stall.detail) = causes.next().unwrap_or_default();
