@@ -78,7 +78,7 @@ async function refreshTimeline(row, vehicle, nowMs) {
     (error) => [`The history is unavailable (${error.message}).`],
   );
   if (row.timelineTimeMs !== nowMs) return;
-  // The list keeps its nodes, so that its text can be selected.
+  // The lists keep their nodes, so that their text can be selected.
   const [drawing, list] = timeline.lastChild.children;
   if (!list || children.length === 1) return timeline.lastChild.replaceChildren(...children);
   drawing.replaceWith(children[0]);

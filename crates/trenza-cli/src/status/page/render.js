@@ -129,9 +129,9 @@ export function renderVehicle(vehicle, nowMs, isOpen) {
   return [summary, createElement("div", "details", ...sections)];
 }
 
-// Links to the other nodes' pages, with the same search.
+// Links to the pages of the other nodes that last answered, with the same search.
 export function renderNodeLinks(fleet, query) {
-  return (fleet?.nodes ?? []).filter((node) => node.page_address).map((node) => {
+  return (fleet?.nodes ?? []).filter((node) => node.page_address && node.answering).map((node) => {
     const link = createElement("a", "", `Node ${node.node_id}${node.site ? ` (${node.site})` : ""}`);
     link.href = `http://${node.page_address}/?${query}`;
     return link;
