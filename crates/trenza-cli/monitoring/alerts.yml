@@ -1,4 +1,5 @@
 # Prometheus alert rules. Scrape every gateway and connector, and list this file in rule_files.
+# TrenzaSpoolFailing, and TrenzaMessagesDropped for a vehicle's side, also need the agents' metrics.
 groups:
   - name: trenza
     rules:
@@ -8,6 +9,20 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $value }} feeds are late or silent. See the fleet page, then trenza events."
+      # Only gateways export the main alert's metric, so its absence must alert too.
+      - alert: TrenzaNoGateway
+        expr: absent(trenza_feeds_interrupted)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No gateway answers Prometheus, so every feed may be interrupted."
+      # These two metrics select gateways and connectors, since a parked vehicle's agent is no fault.
+      - alert: TrenzaProcessDown
+        expr: up == 0 and on (job, instance) (last_over_time(trenza_nodes_unreachable[1d]) or last_over_time(trenza_connector_gateways[1d]))
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer Prometheus."
       - alert: TrenzaNodeUnreachable
         expr: max(trenza_nodes_unreachable) > 0
         for: 30s

@@ -1,5 +1,6 @@
 //! The vehicles' reports, and the view of the whole cluster that each gateway builds from them.
 
+mod alert_rules;
 mod alerts;
 mod browser;
 mod causes;
