@@ -30,6 +30,6 @@ An entry binds only below the authority that signed it, so every authority whose
 
 A certificate grows by about 35 bytes, by 26 more if the server issues it, and by 17 for each of up to eight ancestors. A revocation adds about 40 bytes to the list of each authority.
 `--certificate` misses a descendant that is more than seven unrecorded renewals away, unless it names the first of the line; `--name` has no such limit.
-A restore also loses the key of an intermediate authority that is newer than the backup, and only the root can revoke what that has signed.
+A restore also loses the key of an intermediate authority that is newer than the backup, and only the root can revoke what that has signed. The server keeps such an authority's certificate once a gateway shows it, and `cert revoke` then fails without the root's key.
 
 **Tests.** `no_sequence_serves_a_revoked_certificate_or_a_former_name` in `trenza-pki`, and `identity/restores.rs`.

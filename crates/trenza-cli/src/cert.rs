@@ -314,7 +314,7 @@ fn revoke_certificates(
         writeln!(output.text, "withdrew {} token(s)", revocation.token_count)?;
     }
     match revocation.warning {
-        Some(error @ Error::OfflineRoot { .. }) => {
+        Some(error @ (Error::OfflineRoot { .. } | Error::LostIntermediate(_))) => {
             Err(anyhow!("{error}; repeat the command with --root-key FILE"))
         }
         Some(error) if count + revocation.token_count == 0 => Err(error.into()),

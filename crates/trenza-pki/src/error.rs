@@ -35,6 +35,11 @@ pub enum Error {
          until they are revoked with the root's key"
     )]
     OfflineRoot { name: String, count: usize },
+    #[error(
+        "a restore has lost the key of an intermediate authority, whose certificates for name {0:?} stay valid \
+         until they are revoked with the root's key"
+    )]
+    LostIntermediate(String),
     #[error("every intermediate authority in {} has expired or is revoked, and the root's key is absent", .0.display())]
     NoIssuer(PathBuf),
     #[error("name {0:?} has a certificate that is not a vehicle's")]

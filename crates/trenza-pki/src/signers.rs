@@ -13,6 +13,9 @@ use crate::files::{is_pem_file, list_entries, read_certificates, read_text};
 use crate::inventory::{INTERMEDIATE_DIRECTORY, RevokedSet};
 use crate::{Error, Record};
 
+/// That of a file in the intermediates' directory with a certificate and no key.
+pub(crate) const LOST_EXTENSION: &str = "crt";
+
 pub(crate) struct Signers {
     /// The certificates of `ca.pem`, the directory's root first, whatever the file's order.
     pub anchors: Vec<CertificateDer<'static>>,
@@ -23,6 +26,8 @@ pub(crate) struct Signers {
     pub intermediates: Vec<(PathBuf, Authority)>,
     /// Those of a replaced root. They only revoke.
     pub earlier_intermediates: Vec<Authority>,
+    /// Those whose keys a restore has lost, as gateways have shown them.
+    pub lost_intermediates: Vec<CertificateDer<'static>>,
 }
 
 /// The authority that signs new certificates.
@@ -51,7 +56,7 @@ impl Signers {
     pub fn load(directory: &Path, root_key: Option<String>) -> Result<Self, Error> {
         let root_key = root_key.map_or_else(|| read_text(&directory.join("ca.key")), Ok);
         let mut anchors = read_certificates(&directory.join("ca.pem"))?;
-        let mut intermediates = Vec::new();
+        let (mut intermediates, mut lost_intermediates) = (Vec::new(), Vec::new());
         for path in list_entries(&directory.join(INTERMEDIATE_DIRECTORY))? {
             if is_pem_file(&path) {
                 let text = read_text(&path)?;
@@ -60,10 +65,17 @@ impl Signers {
                 let authority =
                     authority.map_err(|error| Error::InvalidAuthority(path.clone(), error))?;
                 intermediates.push((path, authority));
+            } else if path.extension() == Some(LOST_EXTENSION.as_ref()) {
+                lost_intermediates.extend(read_certificates(&path)?);
             }
         }
         intermediates.sort_by_cached_key(|(_, authority)| {
             PeerIdentity::new(vec![authority.certificate().clone()]).find_not_before()
+        });
+        lost_intermediates.retain(|lost| {
+            intermediates
+                .iter()
+                .all(|(_, each)| each.certificate() != lost)
         });
         // During a replacement, the file has two roots. The key decides, or else the newest intermediate authority.
         let key = root_key.as_ref().ok().filter(|_| anchors.len() > 1);
@@ -80,6 +92,7 @@ impl Signers {
             intermediates.extract_if(.., |(_, each)| !is_issuer(&anchors[0], each.certificate()));
         Ok(Self {
             earlier_intermediates: earlier.map(|(_, authority)| authority).collect(),
+            lost_intermediates,
             anchors,
             root_key,
             directory: directory.to_owned(),
@@ -95,7 +108,7 @@ impl Signers {
             .map_err(|error| Error::InvalidAuthority(self.directory.clone(), error))
     }
 
-    fn is_root_offline(&self) -> bool {
+    pub fn is_root_offline(&self) -> bool {
         (self.root_key.as_ref()).is_err_and(|error| error.kind() == ErrorKind::NotFound)
     }
 
@@ -137,9 +150,10 @@ impl Signers {
 
     pub fn list_intermediate_certificates(&self) -> Vec<CertificateDer<'static>> {
         let own = self.intermediates.iter().map(|(_, authority)| authority);
-        Vec::from_iter(
-            (own.chain(&self.earlier_intermediates)).map(|each| each.certificate().clone()),
-        )
+        let certificates = own
+            .chain(&self.earlier_intermediates)
+            .map(Authority::certificate);
+        Vec::from_iter(certificates.chain(&self.lost_intermediates).cloned())
     }
 }
 

@@ -7,12 +7,13 @@ use std::time::Duration;
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, UnixTime};
 use trenza::PeerIdentity;
 use trenza::pki::Authority;
-use trenza_proto::tls::{RevocationBundle, encode_revocation_lists};
+use trenza_proto::tls::{RevocationBundle, encode_pem_sections, encode_revocation_lists};
 use x509_parser::prelude::{CertificateRevocationList, FromDer};
 
-use super::AuthorityDirectory;
-use crate::files::{PUBLIC_MODE, read_certificate, read_lists};
-use crate::inventory::{RevokedSet, list_ancestry};
+use super::{AuthorityDirectory, generate_record_id};
+use crate::files::{PUBLIC_MODE, create_directory, read_certificate, read_lists};
+use crate::inventory::{INTERMEDIATE_DIRECTORY, RevokedSet, list_ancestry};
+use crate::signers::LOST_EXTENSION;
 use crate::{Change, Error};
 
 /// A list is signed again at this age, because its time is evidence for vehicles whose clocks are unset.
@@ -46,6 +47,20 @@ impl AuthorityDirectory {
                 .cloned(),
         );
         let (mut change, count) = (Change::default(), lists.len());
+        for certificate in
+            (vouched.intermediates.iter()).filter(|each| !own.intermediates.contains(each))
+        {
+            let directory = self.path.join(INTERMEDIATE_DIRECTORY);
+            create_directory(&directory)?;
+            let path = directory
+                .join(generate_record_id())
+                .with_extension(LOST_EXTENSION);
+            change.stage_file(
+                path,
+                &encode_pem_sections("CERTIFICATE", &[certificate]),
+                PUBLIC_MODE,
+            )?;
+        }
         if count > 0 {
             let kept = own.lists.into_iter();
             lists.extend(kept.filter(|each| after.contains(each) || !before.contains(each)));

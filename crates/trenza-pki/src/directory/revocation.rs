@@ -6,7 +6,8 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use rustls::pki_types::CertificateDer;
+use rustls::pki_types::{CertificateDer, UnixTime};
+use trenza::PeerIdentity;
 use trenza::pki::{Role, check_name};
 use trenza_proto::tls::LineageRevocations;
 
@@ -118,7 +119,8 @@ impl AuthorityDirectory {
         lineage_entries: &[Vec<u8>],
         withdraws_grant: bool,
     ) -> Result<Revocation, Error> {
-        let root = self.load_signers()?.anchors.remove(0);
+        let signers = self.load_signers()?;
+        let root = signers.anchors[0].clone();
         let (mut lists, mut remaining) =
             (read_lists(&self.get_list_path())?, certificates.to_vec());
         self.extend_lists(&mut lists, &mut remaining, lineage_entries)?;
@@ -138,7 +140,16 @@ impl AuthorityDirectory {
             ));
             self.stage_renewal_grant(&mut change, &name, &grant)?;
         }
+        let revoked = RevokedSet::from_lists(&lists, &self.get_list_path())?;
+        let needs_root = signers.is_root_offline()
+            && !lineage_entries.is_empty()
+            && (signers.lost_intermediates.iter()).any(|each| {
+                is_issuer(&root, each)
+                    && !revoked.lists_certificate(each)
+                    && PeerIdentity::new(vec![each.clone()]).not_after >= UnixTime::now()
+            });
         let warning = match (offline.len(), remaining.len()) {
+            (0, _) if needs_root => Some(Error::LostIntermediate(name)),
             (0, 0) => None,
             (0, count) => Some(Error::EarlierAuthority { name, count }),
             (count, _) => Some(Error::OfflineRoot { name, count }),

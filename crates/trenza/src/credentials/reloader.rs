@@ -30,6 +30,8 @@ use crate::{CredentialSource, CredentialStatus, Credentials, EndpointError, Peer
 /// The application error code that closes the connections of a revoked or expired peer.
 pub const CLOSE_CODE_UNAUTHORIZED: u64 = 0x7472_0001;
 
+const RENAME_REASON: &str = "the vehicle has a certificate with another name";
+
 /// Two checks fit in the documented second: one reloads, and the next sees a handshake that had begun.
 const CHECK_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -104,13 +106,15 @@ impl CredentialReloader {
         let source = match source {
             CredentialSource::Files(files) => {
                 let renewed = state_directory.and_then(RenewedIdentity::load);
-                let is_vehicle =
-                    settings.server_name.is_some() && settings.roles == PeerRoles::VehicleToGateway;
                 reader = Some(FileReader {
                     files: files.clone(),
                     expected_revocation_list: None,
                 });
-                Source::Files(Box::new(FileSelector::new(files, is_vehicle, renewed)))
+                Source::Files(Box::new(FileSelector::new(
+                    files,
+                    settings.is_vehicle(),
+                    renewed,
+                )))
             }
             CredentialSource::Memory(_) => Source::Memory,
             CredentialSource::Channel(receiver) => Source::Channel(receiver),
@@ -371,8 +375,18 @@ impl CredentialReloader {
         if self.settings.server_name.is_some() {
             let tls = self.settings.build_client(credentials)?;
             let is_renewed = credentials.certificates != state.identity.certificates;
+            let is_renamed = is_renewed
+                && self.settings.is_vehicle()
+                && PeerIdentity::new(credentials.certificates.clone()).name()
+                    != state.identity.name();
             self.update_endpoints(|endpoint, now| {
                 endpoint.set_client_tls(tls.clone());
+                // An open feed would otherwise go on as the former vehicle's.
+                if is_renamed {
+                    for (peer, _) in endpoint.list_peer_identities() {
+                        endpoint.close_peer_connections(now, &peer, &[], (0, RENAME_REASON));
+                    }
+                }
                 if is_renewed {
                     endpoint.renew_connections(now);
                     endpoint.exchange_certificates(now);

@@ -24,6 +24,10 @@ pub(crate) struct TlsSettings {
 }
 
 impl TlsSettings {
+    pub(super) fn is_vehicle(&self) -> bool {
+        self.server_name.is_some() && self.roles == PeerRoles::VehicleToGateway
+    }
+
     pub fn build_client(
         &self,
         credentials: &Credentials,

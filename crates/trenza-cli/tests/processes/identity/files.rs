@@ -68,3 +68,13 @@ pub fn run_openssl_authority(testbed: &Testbed, directory: &str, options: &str) 
     let arguments = format!("ca -config openssl.cnf -cert ca.pem -keyfile ca.key {options}");
     run_openssl(testbed, directory, &arguments);
 }
+
+pub fn build_vehicle_files(testbed: &Testbed) -> trenza::CredentialFiles {
+    let pki = testbed.directory().join("pki");
+    trenza::CredentialFiles {
+        ca: pki.join("ca.pem"),
+        certificate: pki.join("ambulance-001.pem"),
+        private_key: pki.join("ambulance-001.key"),
+        revocation_list: Some(pki.join("ca.crl")),
+    }
+}

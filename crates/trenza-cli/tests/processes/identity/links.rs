@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::Command;
 
 use super::enrolment::{create_enrol_command, run_cert, start_server};
-use super::files::read_files;
+use super::files::{build_vehicle_files, read_files};
 use crate::operations::*;
 
 const USER_ID: u32 = 65532;
@@ -87,8 +87,6 @@ fn a_link_in_the_state_directory_is_no_renewed_identity() {
     let state_directory = testbed.agents[0].state_directory();
     fs::create_dir_all(&state_directory).unwrap();
     symlink(target, state_directory.join("renewed-identity.pem")).unwrap();
-    assert_failure(
-        &mut testbed.agents[0].create_command("agent"),
-        "PRIVATE KEY",
-    );
+    let result = build_vehicle_files(&testbed).load_with_state(&state_directory);
+    assert!(result.unwrap_err().to_string().contains("PRIVATE KEY"));
 }

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use toml::toml;
-use trenza::{ClientConfig, CredentialFiles, Endpoint};
+use trenza::{ClientConfig, Endpoint};
 use trenza_proto::tls::encode_pem_sections;
 use trenza_testbed::{Service, Testbed};
 
@@ -236,13 +236,7 @@ fn assert_second_agent_resets_nothing(is_restart: bool) {
 #[tokio::test]
 async fn only_the_periodic_check_saves_a_reloaded_list() {
     let testbed = create_clean_testbed(1, 1, 200);
-    let pki = testbed.directory().join("pki");
-    let files = CredentialFiles {
-        ca: pki.join("ca.pem"),
-        certificate: pki.join("ambulance-001.pem"),
-        private_key: pki.join("ambulance-001.key"),
-        revocation_list: Some(pki.join("ca.crl")),
-    };
+    let files = build_vehicle_files(&testbed);
     let mut config = ClientConfig::new([testbed.get_gateway_address(0)], "gateway.test", files);
     config.state_directory = Some(testbed.directory().join("library"));
     let endpoint = Endpoint::client(config).unwrap();

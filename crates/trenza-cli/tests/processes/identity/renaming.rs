@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use rustix::process::Signal;
-use trenza::{CredentialFiles, PeerIdentity};
+use trenza::PeerIdentity;
 use trenza_testbed::{Service, Testbed};
 
 use super::enrolment::start_server;
@@ -27,13 +27,7 @@ fn start_renewed_router() -> Testbed {
 
 /// The name with which the agent would start, if it would.
 fn find_start_name(testbed: &Testbed) -> Option<String> {
-    let pki = testbed.directory().join("pki");
-    let files = CredentialFiles {
-        ca: pki.join("ca.pem"),
-        certificate: pki.join("ambulance-001.pem"),
-        private_key: pki.join("ambulance-001.key"),
-        revocation_list: Some(pki.join("ca.crl")),
-    };
+    let files = build_vehicle_files(testbed);
     let credentials = files.load_with_state(&testbed.agents[0].state_directory());
     Some(
         PeerIdentity::new(credentials.ok()?.certificates)
@@ -129,4 +123,21 @@ fn a_renewal_in_progress_does_not_override_a_new_certificate() {
     testbed.connect(0, Service::Monitor).unwrap();
     let pending_key = testbed.agents[0].state_directory().join("renewal.key");
     wait_until("the removal of its key", || !pending_key.exists());
+}
+
+#[test]
+fn an_open_connection_ends_with_the_former_name() {
+    for connector_count in [0, 1] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        if connector_count > 0 {
+            testbed.add_connectors(connector_count).unwrap();
+        }
+        testbed.start().unwrap();
+        let connection = testbed.connect(0, Service::Monitor).unwrap();
+        run_cert(&testbed, "issue --role vehicle --name van");
+        copy_pair(&testbed, "pki/van", "pki/ambulance-001");
+        assert_read_reset(&connection.client);
+        let connection = testbed.connect(0, Service::Monitor).unwrap();
+        assert_delivery(&connection.client, &connection.server);
+    }
 }

@@ -183,3 +183,35 @@ fn a_new_root_signs_and_the_earlier_intermediate_revokes_whatever_the_order_of_t
         assert_failure(&mut testbed.agents[1].create_command("check"), "Revoked");
     }
 }
+
+#[test]
+fn a_revocation_asks_for_the_root_after_a_restore_has_lost_an_intermediate_authority() {
+    let mut testbed = create_direct_fleet(1);
+    take_root_offline(&testbed);
+    run_cert(&testbed, "issue --role vehicle --name van");
+    copy_directory(&testbed, "pki", "backup");
+    run_cert(&testbed, "intermediate --root-key root.key");
+    run_cert(&testbed, "issue --role vehicle --name van --renew");
+    copy_pair(&testbed, "pki/van", "stolen");
+    let server = start_server(&testbed);
+    testbed.gateways[0].start().unwrap();
+    wait_for_log(&testbed.gateways[0], "reloaded the credentials");
+    drop(server);
+    copy_directory(&testbed, "backup", "pki");
+    copy_pair(&testbed, "stolen", "pki/ambulance-001");
+    let _server = start_server(&testbed);
+    wait_until("the lost authority's list", || {
+        read_files(&testbed, &["pki/ca.crl"])
+            .matches("BEGIN")
+            .count()
+            == 3
+    });
+    assert_failure(
+        &mut create_cert_command(&testbed, "revoke --name van"),
+        "--root-key",
+    );
+    testbed.agents[0].start().unwrap();
+    let connection = testbed.connect(0, Service::Monitor).unwrap();
+    run_cert(&testbed, "revoke --name van --root-key root.key");
+    assert_read_reset(&connection.server);
+}
