@@ -8,6 +8,7 @@
 | After an XFS shutdown of the spool or state disk, the unit never started again | systemd fails at a writable path that gives `EIO` | Such a path is left out |
 | An absent `nofail` state disk held the whole boot for 90 s, and then failed the agent | `StateDirectory=` requires the mount | On a disk of its own, a writable path replaces it, and the start waits 5 s for the mount |
 | A replaced spool disk stayed in use | Its mount was in no file that the generator reads | The start sees the mount |
+| A key on the first line was missed (found by reading) | A byte order mark | It is removed |
 | A spool below `/var/tmp` was never read | `PrivateTmp=` | It is off for such a path |
 
 Before each start, `trenza-prepare@.service` computes the unit's settings again, and reloads systemd if they differ. An `ExecStartPre=+` was tried first, but systemd applies `ReadWritePaths=` even to that. Granting every path after the start, as for the store, was rejected: a process needs its state directory at once.

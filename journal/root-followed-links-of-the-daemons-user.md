@@ -5,7 +5,7 @@
 **How it showed.** The gateway's user replaced the packaged store with a link to a directory of root. The status advised `trenza store adopt`, and root's command gave that directory to the user.
 
 **Cause.** Root resolved paths in directories that another user owns. The same held for `.trenza` (`--separate` deleted a directory behind it), the record, the temporary name of each state file,
-`spool.json`, the spool's path in `sync-spool`, and the units' generator. The generator also copied a link's target into a drop-in, where a newline could add a command of root.
+`spool.json`, `connection-serials`, `server-process`, the control socket's mode, the spool's path in `sync-spool`, and the units' generator. The generator also copied a link's target into a drop-in, where a newline could add a command of root.
 
 **Fix.** `trenza_linux::trusted_path` resolves one component at a time, through descriptors. Root follows a link only if root owns it, or if it leads to a directory of its owner. The generator applies the same rule, and refuses a target with a control character or a quote.
 

@@ -18,5 +18,6 @@
 The record is now written so often that it would have overwritten a concurrent `trenza store adopt`, so an update never replaces a later pin.
 
 **Cost.** Two more syncs in the latency of each receipt, one of them on the state disk. A gateway whose state disk fails now refuses uploads at once, as it did after its next start.
+With four vehicles and 2,000 files of 2 kB on three cores of a busy machine, alternating runs saved 1,375, 477 and 372 files a second before, and 740, 503 and 386 after. One `trenza send` took 23, 26 and 54 ms before, and 31, 35 and 47 ms after.
 
 **Test.** `a_snapshot_from_before_a_receipt_is_refused_after_an_immediate_crash`, `the_generation_of_a_receipt_survives_a_power_loss_of_both_disks`.

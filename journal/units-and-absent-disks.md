@@ -70,3 +70,6 @@ It remounts the store's mount point writable, or binds the store onto itself if 
 
 Under systemd 252, `/srv/uploads` was writable and `/srv/other` was not; a replaced disk was followed, and refused until its adoption; and with a silent FUSE mount as the store, a reload and a restart took 1.6 s together.
 A store below a mount point still makes that file system writable, since its own bind mount would keep a replaced disk in use: `known_issue_a_store_below_a_mount_point_makes_no_other_directory_writable`.
+
+No arrangement of mounts avoids that. A mount is writable as a whole, so a writable subdirectory needs a second mount of the same file system. The host's `umount` does not reach that one, and it keeps the disk in use.
+A root process beside each daemon could remove it at every change of the host's mounts, but the host's `umount` would then report success while a gateway still gave receipts from the disk. A store that is its own mount point has neither fault.

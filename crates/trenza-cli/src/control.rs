@@ -3,8 +3,8 @@
 use std::convert::Infallible;
 use std::fs::{File, Permissions, TryLockError};
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -177,8 +177,12 @@ fn bind_socket(directory: &File) -> io::Result<(UnixListener, u64)> {
         result => result?,
     }
     let listener = UnixListener::bind(&path)?;
-    std::fs::set_permissions(&path, Permissions::from_mode(0o660))?;
-    Ok((listener, std::fs::symlink_metadata(&path)?.ino()))
+    // The directory's owner may have replaced the socket with a link, which chmod(2) would follow.
+    let flags = libc::O_PATH | libc::O_NOFOLLOW;
+    let entry = File::options().read(true).custom_flags(flags).open(&path)?;
+    let entry_path = format!("/proc/self/fd/{}", entry.as_raw_fd());
+    std::fs::set_permissions(entry_path, Permissions::from_mode(0o660))?;
+    Ok((listener, entry.metadata()?.ino()))
 }
 
 async fn serve_client(handler: &impl ControlHandler, mut client: UnixStream) -> Result<()> {

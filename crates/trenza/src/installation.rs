@@ -3,6 +3,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use trenza_proto::Endpoint;
@@ -29,7 +30,9 @@ pub(crate) fn register_process(endpoint: &mut Endpoint, state_directory: &Path, 
     // No sync delays the start: without this record, the next process's start notice ends the connections.
     let text = String::from_iter(serials.iter().map(|serial| format!("{serial:016x}\n")));
     let write_text = || {
-        let mut file = (File::options().write(true).create(true).truncate(false)).open(&path)?;
+        let mut options = File::options();
+        options.custom_flags(libc::O_NOFOLLOW);
+        let mut file = (options.write(true).create(true).truncate(false)).open(&path)?;
         file.write_all(text.as_bytes())?;
         file.set_len(text.len() as u64)
     };

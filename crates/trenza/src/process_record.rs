@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use nix::errno::Errno;
@@ -84,6 +84,7 @@ fn replace_record(
     listen: SocketAddr,
 ) -> io::Result<(File, Option<ProcessRecord>)> {
     let mut options = File::options();
+    options.custom_flags(libc::O_NOFOLLOW);
     let file = (options.read(true).write(true).create(true).truncate(false)).open(path)?;
     file.try_lock()?;
     let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;

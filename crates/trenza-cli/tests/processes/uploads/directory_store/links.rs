@@ -76,3 +76,22 @@ fn sync_spool_follows_no_link_of_the_agents_user() {
     assert_failure(&mut command, "root does not follow");
     assert_eq!(describe_system_directory(&testbed), description);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn daemons_of_root_write_through_no_link_in_their_state_directory() {
+    let names = "connection-serials fleet.new requires-store-id server-process spool.json";
+    let script = format!(
+        "mkdir agent; for name in {names}; do ln -s $system/passwd state/$name; ln -s $system/passwd agent/$name; done"
+    );
+    let mut testbed = create_user_testbed(&script);
+    let config = toml! {
+        state_directory = "home/agent"
+        spool_directory = "outbox"
+    };
+    testbed.agents[0].merge_config(config).unwrap();
+    let description = describe_system_directory(&testbed);
+    testbed.start().unwrap();
+    run_successfully(&mut create_send_command(&testbed, "report", b"1"));
+    assert_eq!(describe_system_directory(&testbed), description);
+}

@@ -277,6 +277,7 @@ fn the_disk_of_a_spool_without_a_drop_in_is_unmounted_after_the_last_sync() {
             true,
         ),
         ("spool_directory = \"../../var/spool/uploads\"\r\n", true),
+        ("\u{feff}spool_directory = \"/var/spool/uploads\"", true),
         ("# spool_directory = \"/var/spool/uploads\"", false),
     ] {
         let settings = run_generator("agent", "", "", config, "spool-mount");
