@@ -10,8 +10,10 @@
 
 Lists now travel in more directions, so an intermediate authority's list must have its signer's own name and key identifier. A receiver without that certificate would take it for a damaged list of the issuer that it names.
 
+A list could also omit entries after its predecessor's `nextUpdate`, which a restored authority reaches with a clock that is 20 years ahead. That now holds only for lists that last under ten years.
+
 **Cost.** A merge reads every record under the directory's lock. A restore still makes a used token usable until it expires: nothing that survives names it. The manual removes the tokens.
 
-**Test.** `the_server_takes_back_the_revocations_that_a_restore_has_lost`.
+**Test.** `the_server_takes_back_the_revocations_that_a_restore_has_lost`, `a_list_from_the_far_future_lifts_no_revocation`.
 
 **Not fixable.** A restored directory has the same bytes as before a token's use or a network's assignment, and the vehicle that got the certificate may not have connected since. No process could then know of either.

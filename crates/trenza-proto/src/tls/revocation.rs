@@ -17,6 +17,10 @@ use super::lineage::is_lineage_entry;
 use super::{Credentials, LineageRevocations, build_provider};
 use crate::identity::parse_certificate;
 
+/// A list whose `nextUpdate` is this far off, as that of `trenza cert` is, announces no successor that may omit
+/// entries. One that seems to follow it was dated by a wrong clock.
+const PERMANENT_PERIOD_S: i64 = 10 * 365 * 24 * 3600;
+
 /// A parsed list. Two authorities may have one name, so its signature says whose it is.
 #[derive(Debug)]
 pub(crate) struct RevocationList {
@@ -165,7 +169,10 @@ impl RevocationList {
     /// entries stay until the `nextUpdate` of their list, which also bounds the number of lists.
     fn replaces(&self, previous: &Self) -> bool {
         let is_later = self.is_later_than(previous);
-        let is_outdated = (previous.next_update).is_some_and(|time| time < self.this_update);
+        let is_outdated = (previous.next_update).is_some_and(|time| {
+            time < self.this_update
+                && time.timestamp() - previous.this_update.timestamp() < PERMANENT_PERIOD_S
+        });
         let is_settled = |(serial, is_hold): (&Vec<u8>, &bool)| {
             // A hold must not replace a permanent entry, or lifting it would reinstate the certificate.
             (self.entries.get(serial)).is_some_and(|is_new_hold| *is_hold || !is_new_hold)
@@ -224,7 +231,8 @@ pub(super) fn remove_lifted_holds(lists: &mut [RevocationList]) {
 impl Credentials {
     /// Adds those `previous` revocation lists that none of the present ones replaces, so that an absent
     /// or incomplete list reinstates nobody. A list replaces one of the same authority if it has all its entries,
-    /// except that a later one may lift a hold, and one issued after its `nextUpdate` may omit any.
+    /// except that a later one may lift a hold, and one issued after its `nextUpdate` may omit any, if that
+    /// was within ten years.
     /// An error concerns the present lists, and changes nothing.
     pub fn retain_revocations(
         &mut self,

@@ -215,3 +215,16 @@ fn a_revocation_asks_for_the_root_after_a_restore_has_lost_an_intermediate_autho
     run_cert(&testbed, "revoke --name van --root-key root.key");
     assert_read_reset(&connection.server);
 }
+
+#[test]
+fn a_list_from_the_far_future_lifts_no_revocation() {
+    let mut testbed = create_clean_testbed(1, 2, 200);
+    let older = read_files(&testbed, &["pki/ca.crl"]);
+    run_cert(&testbed, "revoke --name ambulance-001");
+    testbed.gateways[0].start().unwrap();
+    testbed.gateways[0].kill();
+    replace_file(&testbed, "pki/ca.crl", &older);
+    run_cert_at(&testbed, "revoke --name ambulance-002", "+21y");
+    testbed.gateways[0].start().unwrap();
+    wait_for_status(&testbed.gateways[0], "/credentials/revoked_count", 2);
+}
