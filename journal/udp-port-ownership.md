@@ -62,3 +62,17 @@ An ephemeral port is now used only once its record is durable. The rest of the d
 | Wait until the sync ends, or has taken 10 s | Kept for that first hour. The flow's datagrams wait until their deadline |
 | Save ports when a service is configured, not at its first flow | Kept. 300 first flows exchange datagrams while the disk is frozen |
 | Save 1,024 ports in advance instead of 256 | Kept: it covers every source of a forward. A reboot withholds them for an hour, up to an eighth of the pool |
+
+## Whether a late reply can be recognized
+
+An independent check, by a model, agrees that it cannot. All that a service must copy from a request to its reply is the pair of addresses and ports: it returns no IP identifier, TTL or option, and need not return a flow label.
+The payload is opaque, and a subscription's datagrams answer no request, so neither counting nor timing separates them. Once a pair is used again, the relay's inputs are equal for a late reply and a new one.
+`udp_reply_after_an_hour` shows it with four ports: after 3,700 s the second vehicle gets the first one's reply, and after 1,800 s it gets no port. It is expected to fail.
+
+The longer delay is not the only lever, however, because the pairs need not be scarce. These partial fixes are not built:
+
+| Option | Covers | Does not cover |
+| --- | --- | --- |
+| A new source address for each flow, from a routed IPv6 /64 | Both another vehicle and another program, without any table | IPv4 services, and hosts without such a prefix |
+| A source address for each vehicle, from 127.0.0.0/8 or a routed network | Another vehicle | The same vehicle's next program; remote IPv4 services without such a network |
+| Prefer a port that was never used to the vehicle's own, until half of the pool is used | Another program, for longer than 120 s on a node with few flows | Busy nodes, and each vehicle would own more ports |

@@ -20,3 +20,20 @@ The relay counts an upper bound of each write's memory, which makes the delay a 
 | Release 0.4, TCP | TCP | Unix |
 | --- | --- | --- |
 | 0.170, 0.245, 0.215 | 0.170, 0.207, 0.224 | 0.153, 0.150, 0.166 |
+
+## Whether an abort can be an error
+
+An independent check, by a model, agrees that it cannot be in general, and finds a fix for some services. In `net/unix/af_unix.c`, `unix_release_sock` gives the peer `ECONNRESET` only if the closing socket has
+unread input, or is a connection that was never accepted. The relay is the connecting end, so only the first applies. On Linux 7.3, a relay wrote four bytes and then ended. A close and SIGKILL gave the same results:
+
+| Before its end, the relay | The service reads |
+| --- | --- |
+| Does nothing, sets `SO_LINGER` to 0, or shuts down both directions | End of file |
+| Sends an urgent byte, a pipe's descriptor, or its own descriptor | End of file |
+| Disconnects with `AF_UNSPEC`, which fails with `EINVAL` | End of file |
+| Has read the service's greeting | End of file |
+| Has read the greeting's last byte only with `MSG_PEEK` | `ECONNRESET` |
+
+**Partial fixes, not built.** A relay that always leaves the service's latest byte unread, and reads it before a clean close, turns each abort and kill into an error once the service has sent anything.
+That does nothing for a service that only reads, and the socket would stay readable, so the relay would need a peek for each read. Holding a message until it is complete would hide a client's abort, but not a kill
+during the write, and cannot serve a feed.
