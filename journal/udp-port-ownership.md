@@ -67,7 +67,7 @@ An ephemeral port is now used only once its record is durable. The rest of the d
 
 An independent check, by a model, agrees that it cannot. All that a service must copy from a request to its reply is the pair of addresses and ports: it returns no IP identifier, TTL or option, and need not return a flow label.
 The payload is opaque, and a subscription's datagrams answer no request, so neither counting nor timing separates them. Once a pair is used again, the relay's inputs are equal for a late reply and a new one.
-`udp_reply_after_an_hour` shows it with four ports: after 3,700 s the second vehicle gets the first one's reply, and after 1,800 s it gets no port. It is expected to fail.
+`udp_reply_after_an_hour` shows it with four ports: after 3,700 s the second vehicle gets the first one's reply, and after 1,800 s it does not. It is expected to fail.
 
 The longer delay is not the only lever, however, because the pairs need not be scarce. These partial fixes are not built:
 

@@ -1,0 +1,9 @@
+# A download's acknowledgments delayed the feed
+
+**Found by** an independent check of the transport, by a model.
+
+**How it shows.** On 256 kbit/s up and 50 Mbit/s down, without a fault, a feed of 80 kbit/s was 3 to 15 s old beside a `bulk` download, and 0.14 s without it. With 512 kbit/s up, the bound holds.
+
+**Cause.** By reading: one unpaced acknowledgment for ten packets (`packet_space/received.rs`) fills the uplink, and the feed's controller yields to that queue.
+
+**Open.** `feed_beside_download_on_slow_uplink` is expected to fail.

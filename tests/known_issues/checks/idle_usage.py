@@ -1,0 +1,44 @@
+"""The data that an idle vehicle's two modems carry."""
+
+import time
+
+from checks.congestion import FEED, RECORDS, set_link_costs
+from checks.emulator import connect_agents
+from relay import Link
+from testbed import Testbed
+
+MONTH_S = 30 * 86_400
+
+
+def measure_monthly_usage_mb(links: list[Link], duration_s: float) -> float:
+    start_count = sum(link.byte_count for link in links)
+    time.sleep(duration_s)
+    byte_count = sum(link.byte_count for link in links) - start_count
+    return byte_count * MONTH_S / duration_s / 1e6
+
+
+def check_idle_usage_with_link_costs(has_trigger: bool) -> None:
+    """Two idle modems carry under 800 MB a month if the links have costs. Dormancy begins after 120 s."""
+    testbed, modems = Testbed([FEED, RECORDS], gateway_count=3), [Link(40), Link(60)]
+    satellite = Link(650, is_backup=True, classes=["realtime"])
+    absent_wifi = Link(10, address="10.0.0.1")
+    agent = testbed.create_agent([absent_wifi, *modems, satellite])
+    agent.config["links"][0]["optional"] = True
+    if has_trigger:
+        set_link_costs(agent, [0, 1, 1, 50])
+    connect_agents([agent])
+    time.sleep(125)
+    usage_mb = measure_monthly_usage_mb(modems, 40)
+    assert usage_mb <= 800, f"the modems carry {usage_mb:.0f} MB a month"
+
+
+def check_idle_usage_with_dead_gateway(has_trigger: bool) -> None:
+    """Two idle modems carry under 1,400 MB a month after the primary gateway's crash. Before dormancy, 900 MB are normal."""
+    testbed, modems = Testbed([FEED, RECORDS], gateway_count=3), [Link(40), Link(60)]
+    testbed.start_agent(modems)
+    primary = testbed.rank_gateways()[0]
+    if has_trigger:
+        primary.stop_process()
+    time.sleep(35)
+    usage_mb = measure_monthly_usage_mb(modems, 30)
+    assert usage_mb <= 1400, f"the modems carry {usage_mb:.0f} MB a month"

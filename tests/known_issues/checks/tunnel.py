@@ -1,0 +1,229 @@
+"""The IP tunnel's stalls, losses and data use."""
+
+import contextlib
+import signal
+import socket
+import statistics
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from checks.measurements import DatagramCounter, measure_loss_percent
+from checks.tunnel_testbed import (
+    BACKEND_HOST,
+    REALTIME_PORT,
+    STANDARD_PORT,
+    TunnelTestbed,
+    create_udp_pair,
+    create_vehicle_socket,
+    enter_namespace,
+    open_tunnel_connection,
+    require_tunnel_connection,
+)
+from flows import Flow, assert_delivery, start_thread, wait_until
+from relay import Link
+from testbed import (
+    CONNECTOR_PORT,
+    Daemon,
+    add_filter_rule,
+    drop_packets,
+    require_condition,
+    run_shell,
+)
+
+
+def start_vehicle(*links: Link) -> tuple[TunnelTestbed, Daemon]:
+    testbed = TunnelTestbed(gateway_count=2)
+    agent = testbed.create_vehicle(list(links))
+    testbed.start_processes()
+    return testbed, agent
+
+
+def start_downlink_feed(agent: Daemon) -> Flow:
+    return Flow(*reversed(require_tunnel_connection(agent)), interval_s=0.1)
+
+
+def mark_packets(gateway: Daemon, connector: Daemon) -> None:
+    """Selects the pair for `drop_marked_packets`. The gateways share an address, so the connector's host needs a TTL as its mark."""
+    host = connector.config["listen"].split(":")[0]
+    selector = f"meta skgid {gateway.group_id} ip daddr {host}"
+    add_filter_rule("output", f"{selector} ip ttl set 7 ct mark set 1")
+
+
+def drop_marked_packets(connectors: list[Daemon]) -> None:
+    drop_packets("ct mark 1")
+    for connector in connectors:
+        with enter_namespace(connector):
+            drop_packets("ip ttl 7")
+
+
+def check_tunnel_feed_after_upgrade_in_outage(has_trigger: bool) -> None:
+    """Feeds resume within the bound after an outage of 30 s, in which their connector was upgraded."""
+    link = Link(30)
+    testbed, agent = start_vehicle(link)
+    # A feed whose acknowledgment is in flight as the outage begins resumes at once.
+    feeds = [start_downlink_feed(agent) for _ in range(4)]
+    time.sleep(3)
+    link.is_blocked = True
+    time.sleep(2)
+    if has_trigger:
+        testbed.connectors[0].process.send_signal(signal.SIGUSR2)
+    time.sleep(28)
+    link.is_blocked = False
+    assert_delivery(feeds, link.compute_bound(), 15)
+
+
+def check_tunnel_datagrams_at_upgrade(has_trigger: bool) -> None:
+    """A connector's upgrades in place lose no datagram to a vehicle."""
+    testbed, agent = start_vehicle(Link(100))
+    require_tunnel_connection(agent)
+    counter = DatagramCounter(
+        *reversed(create_udp_pair(agent, REALTIME_PORT)), 0.01, 100
+    )
+    time.sleep(3)
+
+    def upgrade_connector() -> None:
+        for _ in range(3):
+            time.sleep(1)
+            testbed.connectors[0].process.send_signal(signal.SIGUSR2)
+            time.sleep(3)
+
+    if has_trigger:
+        start_thread(upgrade_connector)
+    loss_percent = measure_loss_percent([counter], 12)
+    assert loss_percent == 0, f"{loss_percent:.1f}% of the datagrams were lost"
+
+
+def check_tunnel_downlink_after_agent_crash(has_trigger: bool) -> None:
+    """A feed from the backend resumes within the bound once a crashed agent's successor carries packets."""
+    link = Link(30)
+    _, agent = start_vehicle(link)
+    counter = DatagramCounter(
+        *reversed(create_udp_pair(agent, REALTIME_PORT)), 0.05, 100
+    )
+    require_condition(lambda: counter.received_indexes, "datagram from the backend")
+    time.sleep(3)
+    agent.stop_process(signal.SIGKILL if has_trigger else signal.SIGTERM)
+    agent.start_process()
+    require_tunnel_connection(agent)
+    start_time, start_count = time.monotonic(), len(counter.received_indexes)
+    wait_until(lambda: len(counter.received_indexes) > start_count, 20)
+    stall_s = time.monotonic() - start_time
+    assert stall_s <= link.compute_bound(), f"the feed waited {stall_s:.1f} s"
+
+
+def check_tunnel_requests_opened_in_outage(has_trigger: bool) -> None:
+    """80 requests of 20 kB, opened in an outage of 12 s, arrive within 20 s of its end. They need 4 s on the links."""
+    links, request_count, request_length = [Link(30, 2000), Link(60, 2000)], 80, 20_000
+    _, agent = start_vehicle(*links)
+    require_tunnel_connection(agent, STANDARD_PORT + 1)
+    listener = socket.create_server((BACKEND_HOST, STANDARD_PORT), backlog=1024)
+    clients = [create_vehicle_socket(agent) for _ in range(request_count)]
+    lengths: list[int] = []
+
+    def send_request(client: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            client.connect((BACKEND_HOST, STANDARD_PORT))
+            client.sendall(bytes(request_length))
+
+    def receive_request() -> None:
+        with listener.accept()[0].makefile("rb") as reader:
+            lengths.append(len(reader.read(request_length)))
+
+    time.sleep(2)
+    for link in links:
+        link.is_blocked = has_trigger
+    time.sleep(0.5)
+    for client in clients:
+        start_thread(receive_request)
+        start_thread(send_request, client)
+    time.sleep(11.5 * has_trigger)
+    for link in links:
+        link.is_blocked = False
+    assert wait_until(lambda: lengths.count(request_length) == request_count, 20), (
+        f"only {lengths.count(request_length)} of {request_count} requests have arrived"
+    )
+
+
+def find_primary_index(agent: Daemon) -> int:
+    gateways = require_condition(
+        lambda: (agent.get_status() or {}).get("gateways"), f"gateway of {agent.name}"
+    )
+    primary = min(gateways, key=lambda gateway: gateway["standby"])
+    return socket.inet_aton(primary["address"].split(":")[0])[3] - 1
+
+
+def check_tunnel_feed_at_partition_after_crash(has_trigger: bool) -> None:
+    """Feeds stay within the bound if the sites are partitioned 1 s after the crash of their primary gateway."""
+    testbed = TunnelTestbed(gateway_count=4, connector_count=2)
+    for daemon in testbed.connectors + testbed.gateways:
+        daemon.config["site"] = "ab"[daemon.index % 2]
+    # Only some orders of preference lead a vehicle to the other site's second gateway first.
+    for _ in range(12):
+        testbed.create_vehicle([Link(30), Link(60)])
+    testbed.start_processes()
+    # The agents learn the sites and dial their standbys.
+    time.sleep(10)
+    primary_indexes = list(map(find_primary_index, testbed.agents))
+    crashed_index = statistics.mode(primary_indexes)
+    testbed.route_to_connector(crashed_index % 2)
+    for gateway in testbed.gateways:
+        mark_packets(gateway, testbed.connectors[1 - gateway.index % 2])
+    feeds = [
+        start_downlink_feed(agent)
+        for agent, index in zip(testbed.agents, primary_indexes)
+        if index == crashed_index
+    ]
+    time.sleep(3)
+    testbed.gateways[crashed_index].stop_process()
+    time.sleep(1 if has_trigger else 6)
+    start_thread(drop_marked_packets, testbed.connectors)
+    assert_delivery(feeds, Link(30).compute_bound(), 8)
+
+
+def assert_vehicles_are_reachable(testbed: TunnelTestbed, connector_index: int) -> None:
+    testbed.route_to_connector(connector_index)
+
+    def open_connection(agent: Daemon) -> object:
+        port = STANDARD_PORT + agent.index
+        return wait_until(lambda: open_tunnel_connection(agent, port, 5), 20)
+
+    with ThreadPoolExecutor(len(testbed.agents)) as pool:
+        failure_count = list(pool.map(open_connection, testbed.agents)).count(None)
+    assert failure_count == 0, (
+        f"{failure_count} of {len(testbed.agents)} vehicles get no packet from connector {connector_index}"
+    )
+
+
+def check_tunnel_connector_behind_one_gateway(has_trigger: bool) -> None:
+    """Starting vehicles get packets from a connector that only one of their two gateways reaches."""
+    testbed = TunnelTestbed(gateway_count=2, connector_count=2)
+    for _ in range(6):
+        testbed.create_vehicle([Link(30)])
+    if has_trigger:
+        mark_packets(testbed.gateways[0], testbed.connectors[0])
+        drop_marked_packets(testbed.connectors)
+    testbed.start_processes(peer_count=1)
+    assert_vehicles_are_reachable(testbed, 0)
+
+
+def check_tunnel_connectors_with_two_addresses(has_trigger: bool) -> None:
+    """Vehicles get packets from each of four connectors whose names have two addresses."""
+    testbed, lines = TunnelTestbed(connector_count=4), []
+    run_shell("ip address add fd00:20::100/64 dev backend nodad")
+    for connector in testbed.connectors:
+        hosts = f"10.20.0.{connector.index + 1}", f"fd00:20::{connector.index + 1}"
+        with enter_namespace(connector):
+            run_shell(f"ip address add {hosts[1]}/64 dev eth0 nodad")
+        connector.config["listen"] = f"[::]:{CONNECTOR_PORT}"
+        lines += [f"{host} {connector.name}.test" for host in hosts[: 1 + has_trigger]]
+    Path("hosts").write_text("\n".join(lines) + "\n")
+    run_shell("mount --bind hosts /etc/hosts")
+    testbed.gateways[0].config["tunnel"]["connectors"] = [
+        f"{connector.name}.test:{CONNECTOR_PORT}" for connector in testbed.connectors
+    ]
+    for _ in range(6):
+        testbed.create_vehicle([Link(30)])
+    testbed.start_processes(peer_count=1)
+    for connector in testbed.connectors:
+        assert_vehicles_are_reachable(testbed, connector.index)

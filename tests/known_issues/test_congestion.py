@@ -1,0 +1,27 @@
+"""Open bugs of congestion control, of backlogs, of the standby connection and of data use."""
+
+import pytest
+from entries import create_check, create_lab_run, run_entry
+
+# fmt: off
+ENTRIES = [
+    create_check("congestion.check_feed_beside_download_on_slow_uplink", "the download's acknowledgments fill the uplink"),
+    create_check("congestion.check_standard_beside_queue_on_cheapest_link", "a standing queue counts as a long route"),
+    create_check("congestion.check_upload_rate_with_jitter", "the rate falls to a twentieth"),
+    create_check("congestion.check_upload_after_longer_route_of_all_vehicles", "the gateway reports an overload"),
+    create_check("congestion.check_bulk_beside_lossy_cheapest_link", "a suspect link loses its preference"),
+    create_lab_run("upgrade_in_a_full_cell", "simulate known_issues/upgrade_in_a_full_cell 5102 1 2", "flows stall after the move", strict=True),
+    create_lab_run("many_flows_at_a_cell_edge", "simulate known_issues/many_flows_at_a_cell_edge 1 2 3", "flows stall on the weak link", strict=True),
+    create_check("backlogs.check_video_beside_stopped_reader", "stream state counts as buffered bytes"),
+    create_check("backlogs.check_transfer_beside_stopped_reader", "a vehicle's class has one window budget"),
+    create_check("standby.check_new_connections_after_loss_of_connector", "a new session waits for the primary"),
+    create_check("standby.check_standby_site_on_backup_links", "the standby moves only over a regular link"),
+    create_check("idle_usage.check_idle_usage_with_link_costs", "dormancy needs the default link policy"),
+    create_check("idle_usage.check_idle_usage_with_dead_gateway", "the vehicle keeps contacting the dead gateway"),
+]
+# fmt: on
+
+
+@pytest.mark.parametrize("command", ENTRIES)
+def test_congestion(command: list[str]) -> None:
+    run_entry(command)

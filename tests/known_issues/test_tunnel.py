@@ -1,0 +1,24 @@
+"""Open bugs of the IP tunnel."""
+
+import os
+
+import pytest
+from entries import create_check, run_entry
+
+# fmt: off
+ENTRIES = [
+    create_check("tunnel.check_tunnel_feed_after_upgrade_in_outage", "the upgrade discards the queued segments"),
+    create_check("tunnel.check_tunnel_datagrams_at_upgrade", "the upgrade resets the tunnel's streams"),
+    create_check("tunnel.check_tunnel_downlink_after_agent_crash", "flows stay bound to the dead process's streams"),
+    create_check("tunnel.check_tunnel_requests_opened_in_outage", "the queued SYN lengthens TCP's retransmission timeout"),
+    create_check("tunnel.check_tunnel_feed_at_partition_after_crash", "the search begins in the standby's site"),
+    create_check("tunnel.check_tunnel_connector_behind_one_gateway", "the session request waits at the primary"),
+    create_check("tunnel.check_tunnel_connectors_with_two_addresses", "the agent asks for four of eight addresses"),
+]
+# fmt: on
+
+
+@pytest.mark.skipif(not os.access("/dev/net/tun", os.W_OK), reason="needs /dev/net/tun")
+@pytest.mark.parametrize("command", ENTRIES)
+def test_tunnel(command: list[str]) -> None:
+    run_entry(command)
