@@ -26,7 +26,7 @@
 The filter drops and does not reject: nftables cannot reject after routing, and TCP repairs a short loss.
 
 **Cost.** Both hosts need `nf_tables`. With `0.0.0.0/0` in `routes`, other programs no longer reach an uplink's own network unless their packets are marked.
-A stopped connector's host no longer passes the vehicles' packets on to another connector. A firewall's flush and a diverting rule within the same 2 s still
-expose packets until the rules have moved, and for good if the process is stopped.
+A stopped connector's host no longer passes the vehicles' packets on to another connector. If a firewall's flush meets a diverting rule,
+packets are exposed until the next inspection, milliseconds later, and for good if the process is stopped.
 
 **Test.** `no_route_rule_or_network_sends_a_packet_outside_the_tunnel` and the others in `tunnel/leaks.rs`; `the_rules_precede_each_earlier_rule_of_another_program`.

@@ -2,6 +2,7 @@
 
 mod claim_warnings;
 mod enrolment;
+mod recovery;
 mod status;
 
 use std::net::SocketAddr;
@@ -35,16 +36,27 @@ pub enum TunnelCommand {
 /// Runs `trenza tunnel`.
 pub fn run(command: &TunnelCommand) -> Result<()> {
     let (TunnelCommand::Block(argument) | TunnelCommand::Unblock(argument)) = command;
-    let Some(options) = build_options(&AnyConfig::load(&argument.config)?) else {
+    let apply = match command {
+        TunnelCommand::Block(_) => host::block_networks,
+        TunnelCommand::Unblock(_) => host::unblock_networks,
+    };
+    let config = AnyConfig::load(&argument.config).or_else(|error| {
+        let Some(options) = recovery::recover_options(&argument.config) else {
+            return Err(error);
+        };
+        apply(&options)?;
+        let networks = &options.remote_networks;
+        Err(error.context(format!(
+            "the command was applied to {networks:?}, but the file is invalid"
+        )))
+    })?;
+    let Some(options) = build_options(&config) else {
         bail!(
             "{}: expected the key tunnel of an agent or a connector",
             argument.config.display()
         );
     };
-    Ok(match command {
-        TunnelCommand::Block(_) => host::block_networks(&options),
-        TunnelCommand::Unblock(_) => host::unblock_networks(&options),
-    }?)
+    Ok(apply(&options)?)
 }
 
 /// Creates the agent's device, with one queue, and its routes.

@@ -22,6 +22,7 @@ use std::os::fd::OwnedFd;
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
+use futures_util::future::OptionFuture;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -43,7 +44,7 @@ pub const ENROLMENT_PORT: u16 = 274;
 const DNS_PORT: u16 = 53;
 /// How long the status reports the firewall's last drop.
 const DROP_REPORT_PERIOD: Duration = Duration::from_secs(10);
-/// Settings under `/proc/sys` and the firewall are not watched.
+/// Settings under `/proc/sys` change without a notification.
 const INSPECTION_INTERVAL: Duration = Duration::from_secs(2);
 /// Limits the work while the host's routes change continually.
 const MIN_PAUSE: Duration = Duration::from_millis(10);
@@ -352,6 +353,8 @@ fn run_on_thread<T: Send + 'static>(
 struct Keeper {
     netlink: Netlink,
     changes: Changes,
+    /// `None` on a kernel without nftables.
+    table_changes: Option<nftables::TableChanges>,
     options: watch::Receiver<HostOptions>,
     status: watch::Sender<HostStatus>,
     queues: Vec<DeviceQueue>,
@@ -376,6 +379,7 @@ impl Keeper {
         Ok(Self {
             netlink: Netlink::open()?,
             changes: Changes::subscribe()?,
+            table_changes: nftables::TableChanges::subscribe().ok(),
             options,
             status,
             queues,
@@ -393,6 +397,7 @@ impl Keeper {
         loop {
             tokio::select! {
                 () = self.changes.wait() => {}
+                Some(Ok(())) = OptionFuture::from(self.table_changes.as_ref().map(|each| each.wait())) => {}
                 _ = self.options.changed() => {}
                 () = tokio::time::sleep(INSPECTION_INTERVAL) => {}
             }

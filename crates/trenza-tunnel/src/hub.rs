@@ -114,9 +114,15 @@ impl<S: DatagramStream> Hub<S> {
         }
     }
 
-    /// Drops the stream's sending half.
-    pub fn remove_stream(&self, stream: &HubStream<S>) {
-        drop(stream.peer.lock().streams.remove_stream(stream.number));
+    /// Drops the stream's sending half. The vehicle may have ended it for another flow than the one that waits in it.
+    pub fn remove_stream(&self, now: Instant, stream: &HubStream<S>) {
+        let max_age = FlowKind::Tcp.expiry().deadline;
+        (stream.peer.lock().streams).remove_stream(
+            now,
+            stream.number,
+            max_age,
+            &self.edge.counters,
+        );
         let mut tables = self.tables.write();
         if (tables.peers.get(stream.claim.name()))
             .is_some_and(|peer| peer.lock().streams.is_empty())

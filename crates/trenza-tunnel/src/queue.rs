@@ -21,7 +21,8 @@ use crate::options::MTU;
 use crate::packet::{OwnedPacket, Packet};
 use crate::wire::{Notice, StreamInfo};
 
-/// An older packet does not continue on another stream.
+/// An older packet does not continue on another stream, unless the other end has just ended the first. That stream can
+/// deliver it at once, so it does not outlive a segment's maximum lifetime.
 pub(crate) const MAX_LAST_PACKET_AGE: Duration = Duration::from_secs(5);
 /// A flow with fewer bytes in the tunnel gets no congestion signal, since it could not slow down.
 const MIN_SIGNAL_BYTES: usize = 4 * MTU as usize;
@@ -29,9 +30,9 @@ const MIN_SIGNAL_BYTES: usize = 4 * MTU as usize;
 const STALL_MARGIN: Duration = Duration::from_millis(200);
 /// An older original does not stand in for its retransmission, because it would expire much sooner.
 const MAX_ORIGINAL_AGE: Duration = Duration::from_secs(30);
-/// A RST that has waited this much beyond a stall's start discards what precedes it. On a working link,
+/// A RST that has waited this much beyond a stall's start discards what precedes it. On a working link, however slow,
 /// a response thus still arrives before its reset.
-const RESET_MARGIN: Duration = Duration::from_millis(100);
+const RESET_MARGIN: Duration = Duration::from_millis(700);
 /// A datagram is delivered only whole, so it holds what the flow has lately delivered in this time.
 const MAX_DATAGRAM_DURATION: Duration = Duration::from_millis(20);
 const RATE_PERIOD: Duration = Duration::from_millis(100);
@@ -76,6 +77,8 @@ pub(crate) struct Queue<S> {
     held: VecDeque<HeldDatagram>,
     held_bytes: usize,
     confirmed_offset: u64,
+    /// When `confirmed_offset` was last read.
+    check_time: Instant,
     codel: Codel,
     /// Both are kept while anything is held. `last_ack` has no payload, and is the later one.
     last_packet: Option<LastPacket>,
@@ -98,6 +101,7 @@ impl<S: DatagramStream> Queue<S> {
             held: VecDeque::new(),
             held_bytes: 0,
             confirmed_offset: 0,
+            check_time: now,
             codel: Codel::default(),
             last_packet: None,
             last_ack: None,
@@ -186,12 +190,14 @@ impl<S: DatagramStream> Queue<S> {
         (self.counters).record_drops(DropReason::Expired, packet_counts.sum());
         self.remove_oldest(expired_count);
         let offset = self.stream.confirmed_offset();
+        let check_time = std::mem::replace(&mut self.check_time, now);
         if offset > self.confirmed_offset {
             (self.confirmed_offset, path.progress_time) = (offset, now);
             self.measure_rate(now);
             let count = self.held.partition_point(|held| held.end_offset <= offset);
             if let Some(write_time) = self.remove_oldest(count) {
-                self.codel.record_confirmation(now, write_time, path.rtt);
+                self.codel
+                    .record_confirmation(now, check_time, write_time, path.rtt);
             }
         } else if now - path.progress_time.max(oldest_time) > path.compute_stall_timeout() {
             (self.codel, self.max_datagram_bytes) = (Codel::Stalled, 0);
@@ -206,13 +212,14 @@ impl<S: DatagramStream> Queue<S> {
     /// Whether the stream is to be dropped, because a RST waits behind its packets.
     pub fn is_reset_overdue(&self, now: Instant, path: &PathState) -> bool {
         let timeout = path.compute_stall_timeout() + RESET_MARGIN;
-        (self.last_packet.as_ref())
-            .is_some_and(|last| last.is_reset && now - last.write_time > timeout)
+        (self.last_packet.as_ref()).is_some_and(|last| {
+            last.is_reset && now - last.write_time.max(path.progress_time) > timeout
+        })
     }
 
-    /// Resets the stream, and returns the packets with which its TCP flow can continue on another.
-    pub fn into_last_packets(self, now: Instant) -> Vec<OwnedPacket> {
-        let is_recent = |last: &LastPacket| now - last.write_time <= MAX_LAST_PACKET_AGE;
+    /// Resets the stream, and returns the packets with which its TCP flow can continue on another, up to `max_age` old.
+    pub fn into_last_packets(self, now: Instant, max_age: Duration) -> Vec<OwnedPacket> {
+        let is_recent = |last: &LastPacket| now - last.write_time <= max_age;
         let packets = self.last_packet.into_iter().chain(self.last_ack);
         Vec::from_iter(
             packets

@@ -4,7 +4,7 @@
 //! whether the checksum is partial (1), the segment size (12), and the vehicle's RTT in units of 8 ms (8).
 //! A packet follows as it is. A binding is the protocol, and then the address in 16 bytes and the port
 //! of the local and of the remote end. A probe's body is empty or a notice, which release 0.5 ignores: a byte with a bit for
-//! each class that no working link carries, and optionally the index of such a class and a binding's body.
+//! each class that no working link carries and a high bit for the first notice, and optionally the index of such a class and a binding's body.
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;
@@ -18,6 +18,7 @@ const RTT_UNIT_MS: u64 = 8;
 const END_LENGTH: usize = 18;
 const DEDICATED_FLAG: u16 = 1 << 13;
 const PARTIAL_CHECKSUM_FLAG: u16 = 1 << 12;
+const FIRST_NOTICE_FLAG: u8 = 1 << 7;
 const TYPE_PACKET: u16 = 0;
 const TYPE_BINDING: u16 = 1;
 const TYPE_PROBE: u16 = 2;
@@ -43,6 +44,8 @@ pub(crate) enum Message<'a> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Notice {
     pub stalled_classes: ClassSet,
+    /// The vehicle has just begun to use this hub, so it has none of the earlier streams.
+    pub is_first: bool,
     /// A flow that has one of them.
     pub flow: Option<(Class, FlowKey)>,
 }
@@ -60,7 +63,9 @@ impl StreamInfo {
 
     pub fn encode_probe(self, notice: Option<Notice>) -> Vec<u8> {
         let mut datagram = Vec::from(self.encode_header(TYPE_PROBE, Offload::default()));
-        datagram.extend(notice.map(|notice| notice.stalled_classes.bits()));
+        datagram.extend(notice.map(|notice| {
+            notice.stalled_classes.bits() | (u8::from(notice.is_first) * FIRST_NOTICE_FLAG)
+        }));
         if let Some((class, flow)) = notice.and_then(|notice| notice.flow) {
             datagram.push(class.index() as u8);
             encode_flow(&flow, &mut datagram);
@@ -112,6 +117,7 @@ fn decode_notice(bytes: &[u8]) -> Option<Notice> {
     });
     Some(Notice {
         stalled_classes: ClassSet::from_bits(*bits),
+        is_first: bits & FIRST_NOTICE_FLAG != 0,
         flow,
     })
 }

@@ -19,9 +19,6 @@ const MAX_LIST_LENGTH: usize = 256;
 const MAX_INTERFACE_LENGTH: usize = 15;
 /// The priority of the rule that selects the main table.
 const MAIN_RULE_PRIORITY: u32 = 32_766;
-const DEFAULT_ROUTING_TABLE: u32 = 7470;
-/// Before the rules of multi-WAN managers: those of OpenWrt's mwan3 begin at 1001.
-const DEFAULT_RULE_PRIORITY: u32 = 747;
 
 /// An agent's `[tunnel]`.
 #[derive(Clone, Debug, Deserialize, PartialEq)]
@@ -56,13 +53,23 @@ impl From<AgentTable> for AgentTunnel {
                 inbound: table.inbound.into_iter().map(|entry| entry.0).collect(),
             },
             interface: table.interface,
-            routing_table: table.routing_table.unwrap_or(DEFAULT_ROUTING_TABLE),
-            rule_priority: table.rule_priority.unwrap_or(DEFAULT_RULE_PRIORITY),
+            routing_table: table.routing_table.unwrap_or(Self::DEFAULT_ROUTING_TABLE),
+            rule_priority: table.rule_priority.unwrap_or(Self::DEFAULT_RULE_PRIORITY),
         }
     }
 }
 
 impl AgentTunnel {
+    pub const DEFAULT_ROUTING_TABLE: u32 = 7470;
+    /// Before the rules of multi-WAN managers: those of OpenWrt's mwan3 begin at 1001.
+    pub const DEFAULT_RULE_PRIORITY: u32 = 747;
+    pub const RULE_PRIORITIES: RangeInclusive<u32> = 1..=MAIN_RULE_PRIORITY - RULE_PRIORITY_COUNT;
+
+    /// Whether `table` is none of the kernel's.
+    pub fn is_valid_table(table: u32) -> bool {
+        !matches!(table, 0 | 252..=255)
+    }
+
     /// `carries_class` tells whether any link may carry a class.
     pub(super) fn validate(&self, carries_class: impl Fn(ClassName) -> bool) -> Result<()> {
         let VehicleOptions { rules, inbound, .. } = &self.options;
@@ -88,13 +95,13 @@ impl AgentTunnel {
             "key tunnel.rules: no link carries the default class \"standard\"; end with a rule that has only a class"
         );
         ensure!(
-            !matches!(self.routing_table, 0 | 252..=255),
+            Self::is_valid_table(self.routing_table),
             "key tunnel.routing_table: {} is reserved for the kernel",
             self.routing_table
         );
-        let max_priority = MAIN_RULE_PRIORITY - RULE_PRIORITY_COUNT;
+        let max_priority = *Self::RULE_PRIORITIES.end();
         ensure!(
-            (1..=max_priority).contains(&self.rule_priority),
+            Self::RULE_PRIORITIES.contains(&self.rule_priority),
             "key tunnel.rule_priority: {} is invalid, expected 1 to {max_priority}",
             self.rule_priority
         );

@@ -80,7 +80,9 @@ impl HubTunnel {
         let mut queue = self.select_queue();
         let (sender, dropped) = StreamSender::new(sender);
         let stream = (self.hub).add_stream(read_clock(), claim, class, expiry, sender);
-        let stream = scopeguard::guard(stream, |stream| self.hub.remove_stream(&stream));
+        let stream = scopeguard::guard(stream, |stream| {
+            self.hub.remove_stream(read_clock(), &stream)
+        });
         let handle = |datagram: &mut [u8]| {
             (self.hub).handle_datagram(read_clock(), &stream, datagram, &mut queue);
         };

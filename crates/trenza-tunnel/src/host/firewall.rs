@@ -96,6 +96,13 @@ pub fn build_rules(options: &HostOptions, state: &State) -> Vec<FirewallRule> {
     if let Some(policy) = &options.policy {
         let uplink_names = list_uplink_names(policy, state);
         let has_inbound_rule = find_inbound_rule(options, policy, state, 0).is_some();
+        if has_inbound_rule {
+            add_rule(
+                Chain::Outside,
+                vec![InputInterface(options.interface.clone())],
+                accept,
+            );
+        }
         for name in uplink_names
             .into_iter()
             .filter(|name| *name != options.interface)

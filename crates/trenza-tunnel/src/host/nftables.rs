@@ -4,6 +4,7 @@
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::net::IpAddr;
+use std::os::fd::AsFd;
 
 use netlink_packet_core::{
     DefaultNla, Emitable, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REQUEST,
@@ -21,6 +22,7 @@ use netlink_packet_netfilter::{
 };
 use netlink_sys::Socket;
 use netlink_sys::protocols::NETLINK_NETFILTER;
+use tokio::net::unix::pipe;
 
 use super::firewall::{Chain, Condition, FirewallRule, Verdict};
 
@@ -104,6 +106,31 @@ pub fn write_table(interface: &str, rules: &[FirewallRule]) -> io::Result<()> {
     }
     batch.extend(encode_message(ControlMessage::BatchEnd, 0));
     send_request(&batch).map(drop)
+}
+
+/// The kernel's notifications about any program's tables.
+pub struct TableChanges(pipe::Receiver);
+
+impl TableChanges {
+    /// Needs a tokio runtime.
+    pub fn subscribe() -> io::Result<Self> {
+        let mut socket = Socket::new(NETLINK_NETFILTER)?;
+        socket.bind_auto()?;
+        socket.add_membership(libc::NFNLGRP_NFTABLES as u32)?;
+        socket.set_non_blocking(true)?;
+        // This is tokio's safe wrapper for any readable descriptor.
+        pipe::Receiver::from_owned_fd_unchecked(socket.as_fd().try_clone_to_owned()?).map(Self)
+    }
+
+    /// Waits for a notification, and discards those that have arrived with it.
+    pub async fn wait(&self) -> io::Result<()> {
+        self.0.readable().await?;
+        // An overflow is reported once, and is a notification too.
+        while !(self.0.try_read(&mut [0]))
+            .is_err_and(|error| error.raw_os_error() != Some(libc::ENOBUFS))
+        {}
+        Ok(())
+    }
 }
 
 fn build_table_name(interface: &str) -> String {

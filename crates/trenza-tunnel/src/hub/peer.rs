@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use trenza_proto::{Class, ClassSet, Instant};
@@ -16,7 +17,7 @@ use crate::counters::{Counters, DropReason};
 use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey, FlowKind};
 use crate::io::DatagramStream;
 use crate::packet::Packet;
-use crate::queue::{PathState, Queue};
+use crate::queue::{MAX_LAST_PACKET_AGE, PathState, Queue};
 use crate::stats::Stats;
 use crate::wire::{Notice, StreamInfo};
 
@@ -85,12 +86,26 @@ impl<S: DatagramStream> PeerStreams<S> {
         self.next_number
     }
 
-    pub fn remove_stream(&mut self, number: u64) -> Option<Queue<S>> {
-        let entry = self.entries.remove(&number)?;
+    /// Drops the stream. Its TCP flow continues on another with its last packets, if they are at most `max_age` old.
+    pub fn remove_stream(
+        &mut self,
+        now: Instant,
+        number: u64,
+        max_age: Duration,
+        counters: &Counters,
+    ) {
+        let Some(mut entry) = self.entries.remove(&number) else {
+            return;
+        };
         for flow in &entry.flows {
             unbind_flow(&mut self.flows, flow, number);
         }
-        Some(entry.queue)
+        entry
+            .queue
+            .update(now, &mut self.paths[entry.queue.class.index()]);
+        for mut packet in entry.queue.into_last_packets(now, max_age) {
+            self.send_packet(now, packet.as_packet(), counters);
+        }
     }
 
     pub fn record_datagram(
@@ -102,6 +117,9 @@ impl<S: DatagramStream> PeerStreams<S> {
     ) {
         self.wait_time = None;
         if let Some(notice) = notice {
+            if notice.is_first {
+                self.unbind_earlier_flows(number);
+            }
             self.stalled_classes = notice.stalled_classes;
             self.stalled_flows
                 .extend(notice.flow.map(|(class, flow)| (flow, class)));
@@ -189,13 +207,7 @@ impl<S: DatagramStream> PeerStreams<S> {
             aborted.extend(entry.queue.is_reset_overdue(now, path).then_some(*number));
         }
         for number in aborted {
-            let queue = self.remove_stream(number);
-            for mut reset in queue
-                .into_iter()
-                .flat_map(|queue| queue.into_last_packets(now))
-            {
-                self.send_packet(now, reset.as_packet(), counters);
-            }
+            self.remove_stream(now, number, MAX_LAST_PACKET_AGE, counters);
         }
     }
 
@@ -205,6 +217,18 @@ impl<S: DatagramStream> PeerStreams<S> {
             stats.flow_count += u64::from(queue.is_dedicated && !flows.is_empty());
             stats.queued_bytes += queue.held_bytes() as u64;
         }
+    }
+
+    /// Takes the flows of the stream `number`'s networks from the streams that precede its session. Those of a crashed
+    /// process would keep them for seconds.
+    fn unbind_earlier_flows(&mut self, number: u64) {
+        let Some(Entry { claim, .. }) = self.entries.get(&number) else {
+            return;
+        };
+        let first = (self.entries.iter()).find(|(_, entry)| Arc::ptr_eq(&entry.claim, claim));
+        let first_number = first.map_or(number, |(number, _)| *number);
+        (self.flows)
+            .retain(|flow, bound| *bound >= first_number || !claim.has_address(flow.local.0));
     }
 
     fn get_progress_time(&self) -> Instant {

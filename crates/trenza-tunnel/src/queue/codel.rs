@@ -39,9 +39,16 @@ impl Codel {
         matches!(self, Self::Stalled | Self::Draining { .. })
     }
 
-    /// Records that the packet from `write_time` is the latest that is confirmed.
-    pub fn record_confirmation(&mut self, now: Instant, write_time: Instant, rtt: Duration) {
-        let (delay, target) = (now - write_time, compute_target(rtt));
+    /// Records that the packet from `write_time` is the latest that is confirmed. It was still unconfirmed at
+    /// `check_time`, and the time since then is only that until the confirmation was noticed.
+    pub fn record_confirmation(
+        &mut self,
+        now: Instant,
+        check_time: Instant,
+        write_time: Instant,
+        rtt: Duration,
+    ) {
+        let (delay, target) = (check_time.max(write_time) - write_time, compute_target(rtt));
         let start_round = |previous_delay| Self::Draining {
             round_start: now,
             previous_delay,

@@ -16,7 +16,7 @@ use crate::flow::{Direction, FlowKey, FlowKind};
 use crate::io::{HubId, StreamKey, StreamOpener};
 use crate::options::Rule;
 use crate::packet::{OwnedPacket, Packet, Transport};
-use crate::queue::{PathState, Queue};
+use crate::queue::{MAX_LAST_PACKET_AGE, PathState, Queue};
 use crate::stats::Stats;
 use crate::wire::Notice;
 
@@ -34,6 +34,8 @@ const SHORT_FLOW_PACKET_COUNT: u32 = 4;
 const STREAM_TIMEOUT: Duration = Duration::from_secs(15);
 /// The least time between two bindings of a flow, and between two attempts to open the default streams.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A smaller change of the RTT, or one of less than half of it, is not announced.
+const MIN_RTT_CHANGE: Duration = Duration::from_millis(30);
 /// A notice is repeated once, when any earlier one that could overtake it has expired.
 const NOTICE_REPEAT_DELAY: Duration = Duration::from_secs(12);
 
@@ -155,6 +157,9 @@ pub(super) struct Pool<O: StreamOpener> {
     /// The stalled classes that the hub was last told, and when to tell it again.
     announced_classes: Option<ClassSet>,
     notice_time: Option<Instant>,
+    /// The RTT in the last notice. A hub through which the vehicle sends nothing learns of no other.
+    announced_rtt: Duration,
+    has_sent_notice: bool,
 }
 
 impl<O: StreamOpener> Pool<O> {
@@ -169,6 +174,8 @@ impl<O: StreamOpener> Pool<O> {
             default_retry_times: [Instant::ZERO; Class::ALL.len()],
             announced_classes: None,
             notice_time: None,
+            announced_rtt: Duration::ZERO,
+            has_sent_notice: false,
         }
     }
 
@@ -271,9 +278,10 @@ impl<O: StreamOpener> Pool<O> {
         let Some(entry) = number.and_then(|number| self.entries.get_mut(&number)) else {
             return false;
         };
-        entry.use_time = now;
+        (entry.use_time, self.announced_rtt) = (now, self.paths[class.index()].rtt);
         let notice = Notice {
             stalled_classes,
+            is_first: !std::mem::replace(&mut self.has_sent_notice, true),
             flow,
         };
         entry
@@ -339,7 +347,12 @@ impl<O: StreamOpener> Pool<O> {
     }
 
     /// Resets the stream, and returns the last packets of its TCP flow if they may be unconfirmed.
-    pub fn remove_stream(&mut self, now: Instant, number: u64) -> Vec<OwnedPacket> {
+    pub fn remove_stream(
+        &mut self,
+        now: Instant,
+        number: u64,
+        max_age: Duration,
+    ) -> Vec<OwnedPacket> {
         let Some(entry) = self.entries.remove(&number) else {
             return Vec::new();
         };
@@ -355,7 +368,7 @@ impl<O: StreamOpener> Pool<O> {
         if let Some(owner) = entry.owner {
             self.unbind_flow(&owner.flow, number);
         }
-        entry.queue.into_last_packets(now)
+        entry.queue.into_last_packets(now, max_age)
     }
 
     /// Resets the dedicated streams that hold packets, and returns the last packets of their TCP flows.
@@ -416,10 +429,15 @@ impl<O: StreamOpener> Pool<O> {
             self.release_stream(now, number);
         }
         for number in idle_streams {
-            self.remove_stream(now, number);
+            self.remove_stream(now, number, MAX_LAST_PACKET_AGE);
         }
         self.open_default_streams(now, context);
         self.announce_stalled_classes(now, context);
+        let (rtt, known_rtt) = (self.paths[0].rtt, self.announced_rtt);
+        if self.has_flows() && rtt.abs_diff(known_rtt) > MIN_RTT_CHANGE.max(rtt.min(known_rtt) / 2)
+        {
+            self.send_probe(now, context);
+        }
         self.remove_streams(now, |queue, path| queue.is_reset_overdue(now, path))
     }
 
@@ -455,7 +473,7 @@ impl<O: StreamOpener> Pool<O> {
             matches(&entry.queue, &self.paths[entry.queue.class.index()]).then_some(*number)
         }));
         (numbers.into_iter())
-            .flat_map(|number| self.remove_stream(now, number))
+            .flat_map(|number| self.remove_stream(now, number, MAX_LAST_PACKET_AGE))
             .collect()
     }
 

@@ -14,7 +14,7 @@ use super::pool::{Context, Pool};
 use super::repeats::Repeats;
 use crate::counters::DropReason;
 use crate::edge::Edge;
-use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey};
+use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey, FlowKind};
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::MAX_HUB_COUNT;
 use crate::packet::icmp::Refusal;
@@ -197,7 +197,8 @@ impl<O: StreamOpener> Uplink<O> {
 
     pub fn remove_stream(&mut self, now: Instant, key: StreamKey) {
         let pool = self.pools.iter_mut().find(|pool| pool.hub == key.hub);
-        let packets = pool.map(|pool| pool.remove_stream(now, key.number));
+        let packets =
+            pool.map(|pool| pool.remove_stream(now, key.number, FlowKind::Tcp.expiry().deadline));
         self.repeats.record_losses(now, packets.unwrap_or_default());
     }
 

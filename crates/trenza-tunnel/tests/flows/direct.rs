@@ -124,6 +124,13 @@ impl Testbed {
         self.deliver();
     }
 
+    /// Like [`restart_vehicle`](Self::restart_vehicle), but the hub keeps the former process's streams.
+    pub fn crash_vehicle(&mut self) {
+        self.streams.clear();
+        self.claim = SessionClaim::new(build_claim());
+        self.restart_vehicle(build_vehicle_options());
+    }
+
     pub fn advance(&mut self, duration: Duration) {
         self.now = self.now + duration;
         self.vehicle
@@ -215,7 +222,7 @@ impl Testbed {
             |stream: &mut OpenStream| stream.buffers.iter().any(|each| each.strong_count() == 0);
         for stream in self.streams.extract_if(.., is_reset) {
             self.vehicle.handle_stream_end(self.now, stream.key);
-            self.hub.remove_stream(&stream.hub_stream);
+            self.hub.remove_stream(self.now, &stream.hub_stream);
         }
     }
 }

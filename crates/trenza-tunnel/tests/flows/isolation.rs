@@ -207,7 +207,7 @@ fn a_stream_uses_only_the_networks_of_its_own_certificate() {
         Default::default(),
     );
     expect_addresses(testbed, [true, false]);
-    testbed.hub.remove_stream(&other);
+    testbed.hub.remove_stream(testbed.now, &other);
     // A renewal, and a return to the earlier certificate.
     testbed.claim.set_networks(later.networks.clone());
     expect_addresses(testbed, [false, true]);

@@ -183,3 +183,56 @@ fn a_backlog_costs_a_realtime_tcp_flow_no_segment() {
         assert_eq!(delivered_count == 500, is_lossless, "{delivered_count}");
     }
 }
+
+#[test]
+fn frames_with_gaps_between_them_get_no_signal_on_an_idle_link() {
+    for (is_uplink, interval_ms) in [true, false]
+        .into_iter()
+        .flat_map(|side| [70, 100, 110, 150].map(|ms| (side, ms)))
+    {
+        let mut testbed = Testbed::new(&[build_link(50_000, 30, 0.0)], 30, 1, 0);
+        let ends = list_hosts()[0].uplink(LISTED_PORT, 5004);
+        let packet = if is_uplink { ends } else { ends.reverse() }.build_udp(&[0; 1200]);
+        for _ in 0..200 {
+            (0..6).for_each(|_| testbed.send_packet(is_uplink, &packet));
+            testbed.run_for(Duration::from_millis(interval_ms), |_| {});
+        }
+        assert_eq!(
+            testbed.take_packets(is_uplink).len(),
+            1200,
+            "uplink {is_uplink}, {interval_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn a_response_precedes_its_reset_on_a_slow_link() {
+    let mut testbed = Testbed::new(&[build_link(64, 60, 0.0)], 60, 1, 0);
+    let ends = list_hosts()[0].uplink(5000, FEED_PORT);
+    testbed.run_for(Duration::from_secs(3), |_| {});
+    for index in 0..12 {
+        testbed.send_packet(true, &ends.build_segment(index * 1000, &[0; 1000]));
+    }
+    testbed.send_packet(true, &ends.build_reset(12_000));
+    testbed.run_for(Duration::from_secs(10), |_| {});
+    assert_eq!(testbed.take_packets(true).len(), 13);
+}
+
+#[test]
+fn a_hub_through_which_the_vehicle_only_receives_learns_of_a_longer_rtt() {
+    let mut testbed = Testbed::new(&[build_link(5000, 650, 0.0)], 30, 1, 0);
+    let packet = list_hosts()[0]
+        .downlink(LISTED_PORT, FEED_PORT)
+        .build_udp(&[0; 500]);
+    testbed.run_for(Duration::from_secs(3), |_| {});
+    let mut counts = Vec::new();
+    for rtt_ms in [30, 650, 650] {
+        testbed.vehicle.set_rtt(Duration::from_millis(rtt_ms));
+        for _ in 0..250 {
+            testbed.send_packet(false, &packet);
+            testbed.run_for(Duration::from_millis(20), |_| {});
+        }
+        counts.push(testbed.hubs[0].hub.get_stats().dropped.congestion);
+    }
+    assert!(counts[0] > 0 && counts[1] == counts[2], "{counts:?}");
+}

@@ -233,7 +233,9 @@ impl Testbed {
                         .for_each(|each| hub.handle_datagram(now, each, datagram, device));
                 };
                 if !poll_stream(stream, &mut self.pipes, buffer, handle) {
-                    hub_stream.take().inspect(|each| hub.remove_stream(each));
+                    hub_stream
+                        .take()
+                        .inspect(|each| hub.remove_stream(now, each));
                 }
             }
         }

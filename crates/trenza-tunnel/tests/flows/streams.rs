@@ -348,3 +348,50 @@ fn a_flow_loses_the_class_of_a_dscp_only_if_the_vehicle_had_set_that() {
         );
     }
 }
+
+#[test]
+fn a_segment_outlives_its_stream_at_either_end() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    let [waiting, aborted] = [5000, 5001].map(|port| hosts.uplink(port, 80));
+    testbed.send_uplink(&waiting.build_segment(1, b"login"));
+    testbed.advance(Duration::from_secs(1));
+    testbed.advance(Duration::from_secs(61));
+    // In an outage, another flow takes the stream and aborts.
+    let order = waiting.reverse().build_segment(1, b"order");
+    testbed.read_from_hub_device(&mut prepend_virtio_header(&order));
+    for packet in [aborted.build_segment(1, b"request"), aborted.build_reset(8)] {
+        testbed.read_from_vehicle_device(&mut prepend_virtio_header(&packet));
+    }
+    testbed.advance(Duration::from_secs(30));
+    testbed.deliver();
+    assert_eq!(testbed.vehicle_device.take_packets(), [order]);
+    testbed.hub_device.take_packets();
+
+    // The hub ends a stream in an outage, as at an upgrade.
+    let sample = waiting.build_segment(6, b"sample");
+    let (number, _) = trace_packet(testbed, &waiting.build_segment(6, b""), true);
+    testbed.read_from_vehicle_device(&mut prepend_virtio_header(&sample));
+    testbed.advance(Duration::from_secs(30));
+    (testbed.vehicle).handle_stream_end(
+        testbed.now,
+        trenza_tunnel::StreamKey {
+            hub: HubId(0),
+            number,
+        },
+    );
+    testbed.advance(Duration::ZERO);
+    testbed.deliver();
+    assert_eq!(testbed.hub_device.take_packets(), [sample]);
+}
+
+#[test]
+fn a_flow_leaves_the_streams_of_a_crashed_vehicle_at_its_return() {
+    let testbed = &mut Testbed::new();
+    let packet = list_hosts()[0]
+        .downlink(LISTED_PORT, BULK_PORT)
+        .build_udp(b"");
+    for _ in 0..3 {
+        assert_eq!(testbed.send_downlink(&packet).len(), 1);
+        testbed.crash_vehicle();
+    }
+}

@@ -163,3 +163,32 @@ fn a_vehicle_enrols_at_a_server_in_its_routes_that_no_tunnel_reaches() {
     network.vehicles[0].router.run("ip link set wwan0 down");
     enrol(&network);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn an_invalid_configuration_still_blocks_its_routes() {
+    let network = Network::new(1, 1, 1, toml::toml! { routes = ["0.0.0.0/0", "::/0"] });
+    let vehicle = &network.vehicles[0];
+    for edit in [
+        "1i misspelt_key = 1",
+        "1i no value",
+        "1i text = \"unfinished",
+        "s/^server_name = .*/server_name = 1/",
+        "$a [[tunnel.rules]]",
+    ] {
+        let run_command = |verb: &str| {
+            let script = format!(
+                "sed '{edit}' vehicle-0.toml > edited.toml; trenza tunnel {verb} --config edited.toml"
+            );
+            let errors = String::from_utf8(vehicle.router.try_run(&script).stderr).unwrap();
+            assert!(errors.contains("the file is invalid"), "{edit}: {errors}");
+        };
+        run_command("block");
+        send_datagrams(&vehicle.device, "pass");
+        send_datagrams(&vehicle.router, "pass");
+        network.assert_no_leaks();
+        assert!(vehicle.router.can_ping(DEVICE), "{edit}");
+        run_command("unblock");
+        assert!(!vehicle.router.run("ip rule").contains("7470"), "{edit}");
+    }
+}
