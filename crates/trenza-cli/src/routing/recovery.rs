@@ -3,18 +3,19 @@
 use std::path::Path;
 
 use serde::Deserialize;
-use toml::de::DeTable;
-use toml::{Deserializer, Value};
+use toml::Value;
 use trenza_pki::parse_network;
 use trenza_tunnel::host::{HostOptions, RoutingPolicy, Uplink};
 
 use super::read_networks;
 use crate::config::{AgentTunnel, InterfaceName, TlsFiles};
 
+/// Each one costs a pass over the file.
+const MAX_ERROR_COUNT: usize = 100;
+
 /// Takes each value that is valid by itself, and the default of any other. `None` if no network can be read.
 pub fn recover_options(path: &Path) -> Option<HostOptions> {
-    let text = String::from_utf8_lossy(&fs_err::read(path).ok()?).into_owned();
-    let root = Value::deserialize(Deserializer::from(DeTable::parse_recoverable(&text).0)).ok()?;
+    let root = parse_valid_lines(String::from_utf8_lossy(&fs_err::read(path).ok()?).into_owned())?;
     let tunnel = root.get("tunnel")?;
     let is_connector = tunnel.get("vehicle_networks").is_some();
     let networks = tunnel.get(if is_connector {
@@ -61,6 +62,20 @@ pub fn recover_options(path: &Path) -> Option<HostOptions> {
             .unwrap_or_default(),
         policy: (!is_connector).then_some(policy),
     })
+}
+
+/// Removes the line of each error of syntax.
+fn parse_valid_lines(mut text: String) -> Option<Value> {
+    for _ in 0..MAX_ERROR_COUNT {
+        let offset = match text.parse::<toml::Table>() {
+            Ok(table) => return Some(table.into()),
+            Err(error) => text.floor_char_boundary(error.span()?.start),
+        };
+        let start = text[..offset].rfind('\n').map_or(0, |index| index + 1);
+        let end = (text[offset..].find('\n')).map_or(text.len(), |index| offset + index);
+        text.replace_range(start..end, "");
+    }
+    None
 }
 
 fn read_value<T: for<'a> Deserialize<'a>>(table: &Value, key: &str) -> Option<T> {

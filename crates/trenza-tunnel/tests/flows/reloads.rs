@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use proptest::prelude::*;
 use trenza_proto::Class;
-use trenza_tunnel::VehicleOptions;
+use trenza_tunnel::{FlowPattern, VehicleOptions};
 
 use crate::direct::Testbed;
 use crate::packets::*;
@@ -192,4 +193,73 @@ fn the_devices_datagrams_do_not_reopen_a_withdrawn_flow() {
     assert_eq!([(); 2].map(|()| count_exchanged(testbed)), [0, 0]);
     edit_options(testbed, |_| {});
     assert_eq!(count_exchanged(testbed), 1);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Step {
+    /// Each has the index of a port on the vehicle.
+    Accept(u16),
+    Connect(u16),
+    Toggle(u16),
+    Reload,
+    Restart,
+}
+
+proptest! {
+    #![proptest_config(crate::properties::build_config())]
+
+    /// The ports are above the backend's, so that only the record can tell who has opened a connection.
+    #[test]
+    fn a_connection_passes_exactly_while_its_opener_is_allowed(
+        steps in prop::collection::vec(
+            prop_oneof![
+                (0..3u16).prop_map(Step::Accept),
+                (0..3u16).prop_map(Step::Connect),
+                (0..3u16).prop_map(Step::Toggle),
+                Just(Step::Reload),
+                Just(Step::Restart),
+            ],
+            1..40,
+        )
+    ) {
+        const FIRST_PORT: u16 = 50_000;
+        let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+        let (mut edited, mut applied, mut listeners) = ([false; 3], [false; 3], Vec::new());
+        // The ends, and the index of the port if the backend has opened it.
+        let mut connections: Vec<(Ends, Option<u16>)> = Vec::new();
+        for (remote_port, step) in (100..).zip(steps) {
+            match step {
+                Step::Accept(index) if applied[usize::from(index)] => {
+                    connections.push((hosts.uplink(FIRST_PORT + index, remote_port), Some(index)));
+                    accept_connection(testbed, hosts.uplink(FIRST_PORT + index, remote_port));
+                }
+                Step::Accept(_) => {}
+                Step::Connect(index) => {
+                    connections.push((hosts.uplink(FIRST_PORT + 3 + index, remote_port), None));
+                    testbed.send_uplink(&hosts.uplink(FIRST_PORT + 3 + index, remote_port).build_syn());
+                }
+                Step::Toggle(index) => edited[usize::from(index)] ^= true,
+                Step::Reload | Step::Restart => {
+                    applied = edited;
+                    let ports = (FIRST_PORT..).zip(applied).filter(|(_, is_listed)| *is_listed);
+                    let inbound = ports.map(|(port, _)| FlowPattern { local_port: Some(port..=port), ..FlowPattern::default() });
+                    let options = VehicleOptions { inbound: inbound.collect(), ..build_vehicle_options() };
+                    if matches!(step, Step::Reload) {
+                        testbed.vehicle.set_options(testbed.now, options, &mut testbed.vehicle_device);
+                    } else {
+                        listeners = testbed.vehicle.take_changed_listeners().unwrap_or(listeners);
+                        testbed.restart_vehicle(options);
+                        testbed.vehicle.restore_listeners(&listeners);
+                    }
+                }
+            }
+            let is_allowed = |index: Option<u16>| index.is_none_or(|index| applied[usize::from(index)]);
+            for (ends, index) in &connections {
+                let segments = [ends.build_segment(501, b"x"), ends.reverse().build_segment(4, b"x")];
+                prop_assert_eq!(testbed.send_uplink(&segments[0]).contains(&segments[0]), is_allowed(*index));
+                prop_assert_eq!(testbed.send_downlink(&segments[1]).contains(&segments[1]), is_allowed(*index));
+            }
+            connections.retain(|(_, index)| is_allowed(*index));
+        }
+    }
 }
