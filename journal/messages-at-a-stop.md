@@ -91,7 +91,7 @@ Kept messages waited on a lock in the order of their refusals, and new ones pass
 | One message for each round trip | Not built. 2,000 messages would take 22 minutes on satellite |
 | A new connection ends the oldest message's backoff | Without it, new messages were up to 2 s old after the service's return |
 
-An exact order needs a node to wait for a stream's predecessor, with a timeout for one that went elsewhere. That is not built.
+An exact order needs a node to wait for a stream's predecessor, with a timeout for one that went elsewhere. That [came later](order-of-a-backlog.md), and so did [one record for each connection](connection-record.md).
 
 With 1,024 descriptors, 1,200 refused messages kept another forward from connecting. A forward with messages now stops accepting at three quarters of what the others leave, and all 1,200 arrive.
 Counting only refused messages would miss a burst within one round trip, and an outage. Stopping every forward there would turn the reset of an open client at the limit into a wait.

@@ -15,7 +15,7 @@ ENTRIES = [
     create_regression("messages.check_message_for_unreachable_gateway"),
     create_regression("messages.check_message_at_crash_of_whole_backend"),
     create_regression("messages.check_new_messages_beside_refused_ones"),
-    create_check("messages.check_order_of_refused_messages", "streams that open together can pass each other"),
+    create_regression("messages.check_order_of_refused_messages"),
     create_regression("messages.check_descriptors_of_refused_messages"),
     create_check("messages.check_message_at_replacement_of_whole_backend", "no gateway knows that the connector has ended"),
 ]

@@ -32,7 +32,7 @@ use futures_util::future::OptionFuture;
 use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 use trenza_linux::descriptors::check_descriptor;
-use trenza_wire::protocol::Refusal;
+use trenza_wire::protocol::{OrderTicket, Refusal};
 use trenza_wire::status::ServiceStatus;
 use trenza_wire::values::{ClassName, Name, Protocol};
 
@@ -52,12 +52,14 @@ pub use self::snapshot::{RelaySocket, SocketSnapshot};
 use self::socket_limit::{SocketLimit, SocketPermit};
 pub use self::state_exchange::{export_states, import_states};
 pub use self::state_table::{StateSource, Topic};
+use crate::relay::dialer::{
+    OrderGate, ServiceDialer, UdpService, UdpSources, WindowSlot, is_local_limit,
+};
 pub use crate::relay::dialer::{ServiceAddress, probe_unix_socket};
-use crate::relay::dialer::{ServiceDialer, UdpService, UdpSources, WindowSlot, is_local_limit};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::tcp::ProgramSocket;
 use crate::relay::udp::{HeaderBuilder, QueueBudget, ServiceSocket};
-use crate::relay::{TrafficCounters, tcp};
+use crate::relay::{StreamRecord, TrafficCounters, tcp};
 
 /// Flow control can hold back the end of a stream that has this many unread bytes.
 const MIN_STREAM_WINDOW: u64 = 15 << 10;
@@ -67,6 +69,7 @@ pub struct Vehicle {
     pub name: String,
     datagram_budget: QueueBudget,
     sockets: Arc<SocketLimit>,
+    order: OrderGate,
     /// By service.
     notices: Mutex<HashMap<Name, NoticeHistory>>,
     /// On a gateway, by connector, when that has last refused the vehicle's certificate.
@@ -79,6 +82,7 @@ impl Vehicle {
             name: name.to_owned(),
             datagram_budget: QueueBudget::default(),
             sockets: Arc::default(),
+            order: OrderGate::default(),
             notices: Mutex::default(),
             connector_refusals: watch::Sender::default(),
         })
@@ -101,6 +105,8 @@ pub struct Origin {
     /// The public address of one of the vehicle's links.
     pub address: SocketAddr,
     pub class: ClassName,
+    /// Boxed because few streams have one.
+    pub ticket: Option<Box<OrderTicket>>,
 }
 
 pub struct Service {
@@ -133,14 +139,12 @@ impl Service {
         observe: impl FnOnce(&Arc<ProgramSocket>),
     ) -> Result<()> {
         confirm_stream(receive, &receive.create_pause_guard()).await?;
-        let _permit = origin.vehicle.reserve_socket(origin.class)?;
-        let record = self.counters.start_record();
         // Boxed so that the task of an idle connection keeps no room for it.
-        let (socket, slot) = Box::pin(async {
+        let (_permit, record, (socket, slot)) = Box::pin(async {
             tokio::select! {
                 biased;
                 error = wait_for_failure(send, receive) => Err(error),
-                result = self.connect_tcp(origin, receive) => result,
+                result = self.connect_in_order(origin, receive) => result,
                 never = self.monitor.report_connect_delay(&origin.vehicle),
                     if origin.class == ClassName::Realtime => match never {},
             }
@@ -222,6 +226,31 @@ impl Service {
         )?)
     }
 
+    /// A refusal also refuses the later streams of the same backlog, which would otherwise pass this one.
+    async fn connect_in_order(
+        &self,
+        origin: &Origin,
+        receive: &impl ByteReceiver,
+    ) -> Result<(
+        SocketPermit,
+        StreamRecord<'_>,
+        (Arc<ProgramSocket>, WindowSlot),
+    )> {
+        let connect = async {
+            let permit = origin.vehicle.reserve_socket(origin.class)?;
+            let record = self.counters.start_record();
+            Ok((permit, record, self.connect_tcp(origin, receive).await?))
+        };
+        let (order, Some(&ticket)) = (&origin.vehicle.order, origin.ticket.as_deref()) else {
+            return connect.await;
+        };
+        if !order.wait_for_turn(ticket).await {
+            let error = anyhow!("an earlier message of the backlog was refused");
+            return Err(error.context(Refusal::ServiceNotConnected));
+        }
+        connect.await.inspect_err(|_| order.record_refusal(ticket))
+    }
+
     async fn connect_tcp(
         &self,
         origin: &Origin,
@@ -230,13 +259,12 @@ impl Service {
         let monitor = Arc::clone(&self.monitor);
         let report_overload = move |is_overloaded| monitor.set_overloaded(is_overloaded);
         let (name, priority) = (&origin.vehicle.name, origin.class.into());
-        let has_message = || may_hold_message(receive, origin.class);
         let connection = (self.dialer).connect_tcp(
             name,
             receive.get_position(),
+            origin.ticket.is_some(),
             priority,
             report_overload,
-            has_message,
         );
         let (socket, slot) = (self.record_attempt(connection.await, origin.class))
             .map_err(Refusal::mark_unconnected)?;

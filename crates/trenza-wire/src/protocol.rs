@@ -11,8 +11,7 @@
 //! | `upload` | The file's content, while the gateway sends [replies](crate::upload::Reply) |
 //! | `report` | The report, of at most 24 KiB. The gateway answers with one byte, which asks for heartbeats |
 //!
-//! A stream is refused by a reset with the code of a [`Refusal`]. Code 8 is no refusal: the sender's program
-//! has closed, so the receiver delivers its bytes before it resets the connection. An empty unidirectional
+//! A stream is refused by a reset with the code of a [`Refusal`]. An empty unidirectional
 //! stream from the gateway says that a service has a new connector, so its forward asks for a session again.
 
 mod control;
@@ -38,6 +37,10 @@ pub const MAX_MESSAGE_LENGTH: u32 = 4096;
 /// The QUIC application error code of a stream whose oldest UDP datagram has expired.
 pub const EXPIRY_CODE: u64 = 5;
 
+/// Ends a stream whose sender's program has closed, and so cannot take the bytes that came for it.
+/// Unlike after an abort, the receiver first delivers that program's bytes, which have all arrived.
+pub const SENDER_CLOSED_CODE: u64 = 8;
+
 /// The reason with which an agent that shuts down closes its connections.
 pub const AGENT_STOP_REASON: &str = "the agent is stopping";
 
@@ -61,9 +64,11 @@ pub enum Request {
     Tcp {
         service: Name,
         class: ClassName,
-        /// Whether the agent knows [`Refusal::ServiceNotConnected`].
+        /// Without it, a gateway or connector of release 0.5 sends no [`Refusal::ServiceNotConnected`].
         #[serde(default)]
         can_restart: bool,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ticket: Option<OrderTicket>,
     },
     /// The stream carries the datagrams of one UDP source.
     Udp(UdpRequest),
@@ -81,6 +86,8 @@ pub enum Request {
         service: Name,
         class: ClassName,
         instance: InstanceId,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        ticket: Option<OrderTicket>,
     },
     /// Asks the successor of `instance` about `stream`. The answer is [`Refusal::ConnectorStopped`] if
     /// no service has got a byte of it, and [`Refusal::ConnectorGone`] if nobody knows.
@@ -101,6 +108,9 @@ pub enum Request {
         stream: u64,
         node_id: Option<u16>,
     },
+    /// Asks about a [`Request::Tcp`] stream of this connection. The gateway finishes its direction once the
+    /// service's kernel has every byte, and resets it with [`SENDER_CLOSED_CODE`] if it never will.
+    Receipt { stream: u64 },
     /// The stream is a [`ControlStream`]. Forwards that share a connection each open their own.
     Control { class: ClassName },
     /// The stream carries one file.
@@ -143,15 +153,11 @@ impl Request {
         )
     }
 
-    /// Whether its agent leaves a gateway only for [`Refusal::ServiceUnreachable`].
-    pub fn lacks_restarts(&self) -> bool {
-        matches!(
-            self,
-            Self::Tcp {
-                can_restart: false,
-                ..
-            }
-        )
+    pub fn get_ticket(&self) -> Option<OrderTicket> {
+        match self {
+            Self::Tcp { ticket, .. } | Self::Attach { ticket, .. } => *ticket,
+            _ => None,
+        }
     }
 }
 
@@ -258,14 +264,6 @@ impl Refusal {
             *refusal = Self::ServiceNotConnected;
         }
         error
-    }
-
-    /// The code for a request that [lacks restarts](Request::lacks_restarts), if `lacks_restarts` holds.
-    pub fn adapt_code(self, lacks_restarts: bool) -> Self {
-        match self {
-            Self::ServiceNotConnected if lacks_restarts => Self::ServiceUnreachable,
-            _ => self,
-        }
     }
 
     /// Replaces a stream error that carries a refusal's code with that refusal.

@@ -275,13 +275,13 @@ def send_through_refusals(has_trigger: bool, has_connector: bool) -> list[int]:
 
 
 def check_new_messages_beside_refused_ones(has_trigger: bool) -> None:
-    """No message reaches a service that has recovered before the oldest one that it has refused."""
+    """Refused messages reach a direct service that has recovered in their order, and before later ones."""
     order = send_through_refusals(has_trigger, has_connector=False)
-    assert order[0] == 0, f"the order is {order}"
+    assert order[:50] == list(range(50)), f"the order is {order}"
 
 
 def check_order_of_refused_messages(has_trigger: bool) -> None:
-    """The refused messages reach it in their order, and before later ones."""
+    """Likewise through a connector."""
     order = send_through_refusals(has_trigger, has_connector=True)
     assert order[:50] == list(range(50)), f"the order is {order}"
 

@@ -73,6 +73,7 @@ async fn serve_stream(
         vehicle: Arc::clone(credential.vehicle()),
         address,
         class,
+        ticket: request.get_ticket().map(Box::new),
     };
     stream.send.set_class(class.into());
     if matches!(request, Request::Session { .. }) && context.drain.is_cancelled() {
@@ -113,7 +114,7 @@ async fn serve_stream(
         result = Box::pin(serve) => result,
     };
     if let Some(refusal) = find_refusal(&result) {
-        stream.refuse(refusal.adapt_code(request.lacks_restarts()));
+        stream.refuse(refusal);
     }
     result.with_context(|| format!("vehicle {}", origin.vehicle.name))
 }

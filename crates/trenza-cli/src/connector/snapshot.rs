@@ -14,7 +14,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tracing::warn;
-use trenza::resumable::{RestoredStream, ResumableId, SavedStream, SessionSnapshot};
+use trenza::resumable::{RestoredStream, ResumableId, SavedStream, SessionSnapshot, StreamKind};
 use trenza_forward::service::{Origin, SocketSnapshot};
 use trenza_linux::exec::Inheritance;
 
@@ -142,6 +142,9 @@ impl StreamsSnapshot {
             let class = (record.relay.as_ref()).map_or_else(ClassName::default, |each| each.class);
             let acceptor = context.acceptor.with_class(class.into());
             let stream = acceptor.restore_stream(&record.vehicle, &record.stream)?;
+            if record.relay.is_some() && kind == StreamKind::Bytes {
+                stream.withhold_end();
+            }
             let relay = record.relay.map(|relay| {
                 let credential = credentials.get(relay.chain_index).and_then(Option::as_ref);
                 let credential = credential.context("the vehicle's certificate is not accepted")?;
@@ -151,6 +154,7 @@ impl StreamsSnapshot {
                         vehicle: Arc::clone(credential.vehicle()),
                         address: relay.vehicle_address,
                         class,
+                        ticket: None,
                     },
                     grant: credential.authorize_session(Some(id.session)),
                     kind,

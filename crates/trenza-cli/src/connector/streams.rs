@@ -77,6 +77,9 @@ impl StreamTable {
     ) {
         let (service, socket) = connection.unzip();
         let (id, budget) = (sender.id(), request.grant.poll_budget.clone());
+        if request.kind == StreamKind::Bytes {
+            receiver.withhold_end();
+        }
         let stream = Arc::new(OpenStream {
             request,
             handle: sender.create_handle(),

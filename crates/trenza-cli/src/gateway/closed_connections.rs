@@ -5,10 +5,12 @@
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use trenza::Connection;
+use trenza_forward::relay::tcp::{ProgramSocket, compute_check_delay};
 use trenza_linux::state_file::StateFile;
 use trenza_wire::protocol::Refusal;
 
@@ -18,6 +20,8 @@ use crate::daemon::MAX_STREAM_COUNT;
 const MAX_ENTRY_COUNT: usize = 1 << 20;
 /// A record takes as much memory as this many of them.
 const RECORD_ENTRY_COUNT: usize = 16;
+/// A request for a receipt follows the end of its stream at once, so few streams end in between.
+const MAX_TRUNCATED_COUNT: usize = 1024;
 
 /// Which streams of one connection have given no byte to a service.
 #[derive(Clone, Default, Deserialize, Serialize)]
@@ -32,9 +36,26 @@ struct Record {
     /// The streams that a task serves, and whether a service may have got a byte of each.
     #[serde(skip)]
     open: BTreeMap<u64, bool>,
+    /// The sockets of those streams, until their services have all of their bytes.
+    #[serde(skip)]
+    sockets: BTreeMap<u64, Weak<ProgramSocket>>,
+    /// The latest streams that have ended before that, newest first.
+    #[serde(skip)]
+    truncated: VecDeque<u64>,
     /// Present from the `Identify` request until the connection's last stream has been accepted.
     #[serde(skip)]
     connection: Option<Connection>,
+}
+
+impl Record {
+    fn check_delivery(&self, id: u64) -> Option<bool> {
+        match (self.open.get(&id), self.sockets.get(&id)) {
+            (None, _) => Some(!self.refused.contains(&id) && !self.truncated.contains(&id)),
+            (_, Some(socket)) => socket.upgrade()?.has_whole_input().then_some(true),
+            // A stream that is exposed without a socket goes to a connector, which gives no receipt.
+            (Some(is_exposed), None) => is_exposed.then_some(true),
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -55,6 +76,17 @@ impl ConnectionRecord {
         StreamRecord { connection, id }
     }
 
+    /// Returns whether the service's kernel has got every byte of the accepted stream `id`, once that is known.
+    pub async fn wait_for_delivery(&self, id: u64) -> bool {
+        let start = Instant::now();
+        loop {
+            if let Some(is_delivered) = self.0.lock().unwrap().check_delivery(id) {
+                return is_delivered;
+            }
+            tokio::time::sleep(compute_check_delay(start)).await;
+        }
+    }
+
     /// Whether it could prove one of the accepted streams undelivered.
     pub fn has_undelivered_stream(&self) -> bool {
         let record = self.0.lock().unwrap();
@@ -68,11 +100,27 @@ impl StreamRecord {
         let mut record = self.connection.0.lock().unwrap();
         record.open.insert(self.id, is_exposed);
     }
+
+    /// The stream has its `socket`, and is exposed from now on.
+    pub fn set_socket(&self, socket: &Arc<ProgramSocket>) {
+        let mut record = self.connection.0.lock().unwrap();
+        record.open.insert(self.id, true);
+        record.sockets.insert(self.id, Arc::downgrade(socket));
+    }
+
+    /// The service's kernel has every byte.
+    pub fn record_delivery(&self) {
+        self.connection.0.lock().unwrap().sockets.remove(&self.id);
+    }
 }
 
 impl Drop for StreamRecord {
     fn drop(&mut self) {
         let mut record = self.connection.0.lock().unwrap();
+        if record.sockets.remove(&self.id).is_some() {
+            record.truncated.truncate(MAX_TRUNCATED_COUNT - 1);
+            record.truncated.push_front(self.id);
+        }
         if record.open.remove(&self.id) == Some(false) {
             record.refused.truncate(MAX_STREAM_COUNT as usize - 1);
             record.refused.push_front(self.id);

@@ -17,8 +17,8 @@ use trenza_forward::relay::tcp::ProgramSocket;
 use trenza_forward::service::{NoticeSubscription, Origin, PlainStreams};
 use trenza_wire::connector::{Certificate, RelayHeader, VehicleStreamId};
 use trenza_wire::protocol::{
-    CLOSE_CODE_UNDELIVERED, Identification, MAX_MESSAGE_LENGTH, Refusal, Request, Stream,
-    is_agent_stop, read_message, write_message,
+    CLOSE_CODE_UNDELIVERED, Identification, MAX_MESSAGE_LENGTH, OrderTicket, Refusal, Request,
+    SENDER_CLOSED_CODE, Stream, is_agent_stop, read_message, write_message,
 };
 use trenza_wire::status::{MAX_REPORT_LENGTH, VehicleReport};
 use trenza_wire::upload::Manifest;
@@ -169,7 +169,6 @@ impl Session {
             // No agent asks about these, so the record need not list them.
             _ => record.set_exposed(true),
         }
-        let lacks_restarts = request.as_ref().is_ok_and(Request::lacks_restarts);
         let result = match request {
             Ok(Request::Upload(manifest)) => {
                 self.apply_class(&mut stream, ClassName::Bulk);
@@ -213,6 +212,19 @@ impl Session {
                     false => Refusal::UnknownConnection,
                 }));
             }
+            Ok(Request::Receipt { stream: id }) => {
+                // Only an earlier stream can end while this one waits.
+                let is_delivered = id < stream.send.id().0
+                    && tokio::select! {
+                        is_delivered = Box::pin(self.record.wait_for_delivery(id)) => is_delivered,
+                        _ = stream.send.finished() => false,
+                    };
+                stream.send.set_class(*self.highest_class.lock().unwrap());
+                return match is_delivered {
+                    true => drop(stream.send.finish()),
+                    false => stream.abort(SENDER_CLOSED_CODE),
+                };
+            }
             Ok(Request::Retire) => {
                 self.streams.close();
                 return;
@@ -237,7 +249,7 @@ impl Session {
         match error.downcast_ref::<Refusal>() {
             Some(refusal) => {
                 warn!(vehicle, error = description, "stream refused");
-                stream.refuse(refusal.adapt_code(lacks_restarts));
+                stream.refuse(*refusal);
             }
             None => debug!(vehicle, error = description, "stream aborted"),
         }
@@ -340,7 +352,7 @@ impl Session {
         }
         let _token =
             (!matches!(*request, Request::Session { .. })).then(|| self.node.flows.token());
-        let origin = self.find_origin(class)?;
+        let origin = self.find_origin(class, request.get_ticket())?;
         if class == ClassName::Realtime && !matches!(*request, Request::Attach { .. }) {
             let (notices, vehicle) = (&self.node.services.notices, Some(&*origin.vehicle.name));
             (self.notices)
@@ -404,16 +416,20 @@ impl Session {
         };
         let (send, receive) = (&mut stream.send, &mut stream.receive);
         let observe = |each: &_| {
-            record.set_exposed(true);
+            record.set_socket(each);
             drop(socket.set(Arc::clone(each)));
         };
-        let error = tokio::select! {
+        let result = tokio::select! {
             biased;
             true = wait_for_stop => None,
-            result = service.relay_observed_tcp(origin, send, receive, observe) => match result {
-                Ok(()) => return Ok(()),
-                Err(error) => Some(error),
-            },
+            result = service.relay_observed_tcp(origin, send, receive, observe) => Some(result),
+        };
+        if socket.get().is_some_and(|each| each.has_whole_input()) {
+            record.record_delivery();
+        }
+        let error = match result {
+            Some(Ok(())) => return Ok(()),
+            result => result.and_then(Result::err),
         };
         // The worker can write to the socket for as long as that is shared.
         let is_unused =
@@ -426,7 +442,7 @@ impl Session {
         }))
     }
 
-    fn find_origin(&self, class: ClassName) -> Result<Origin> {
+    fn find_origin(&self, class: ClassName, ticket: Option<OrderTicket>) -> Result<Origin> {
         let path = (self.connection.paths().into_iter()).max_by_key(|path| path.validated);
         let address = path
             .context("the connection has no path")?
@@ -437,6 +453,7 @@ impl Session {
             vehicle: Arc::clone(&self.limits.vehicle),
             address,
             class,
+            ticket: ticket.map(Box::new),
         })
     }
 

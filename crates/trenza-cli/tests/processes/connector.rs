@@ -24,6 +24,7 @@ use std::net::SocketAddr;
 use toml::{Table, toml};
 use trenza_testbed::Testbed;
 
+pub use self::limits::raise_descriptor_limit;
 use crate::operations::create_clean_testbed;
 
 /// One vehicle on a clean link, with every service behind connectors. No process has been started.

@@ -51,7 +51,7 @@ fn measure_huge_page_padding_kib(agent: &Node) -> u64 {
     2048 * u64::from(has_huge_page)
 }
 
-fn read_status_kib(node: &Node, label: &str) -> u64 {
+pub fn read_status_kib(node: &Node, label: &str) -> u64 {
     parse_kib(&read_process_file(node, "status"), label)
 }
 

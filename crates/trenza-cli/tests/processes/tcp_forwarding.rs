@@ -2,7 +2,9 @@
 
 mod aborts;
 mod agent_restarts;
+mod backlogs;
 mod closed_senders;
+mod message_faults;
 mod reloads;
 mod responses;
 mod retries;

@@ -13,6 +13,10 @@ pub trait ByteSender: Send + Sync {
     fn reset(&mut self, code: u64);
     /// The written bytes that the other end of the stream does not have yet.
     fn count_unacknowledged_bytes(&self) -> u64;
+    /// Whether the peer's answers can take a link that the stream's bytes may not.
+    fn is_class_barred(&self) -> bool {
+        false
+    }
 }
 
 /// Orders the streams of one connection or session as their sender has opened them. A lost packet
@@ -38,6 +42,14 @@ pub trait ByteReceiver: Send + Sync {
     fn count_unread_bytes(&self) -> u64;
 
     fn has_received_end(&self) -> bool;
+
+    /// Awaits `is_delivered`, if the stream's sender can be told that the program has every byte.
+    fn confirm_end(
+        &self,
+        _is_delivered: impl Future<Output = bool> + Send,
+    ) -> impl Future<Output = ()> + Send {
+        std::future::ready(())
+    }
 
     fn create_pause_guard(&self) -> PauseGuard;
 
@@ -95,6 +107,10 @@ impl ByteSender for SendStream {
     fn count_unacknowledged_bytes(&self) -> u64 {
         self.written_offset()
             .saturating_sub(self.acknowledged_offset())
+    }
+
+    fn is_class_barred(&self) -> bool {
+        self.is_class_barred()
     }
 }
 
@@ -183,6 +199,12 @@ impl ByteReceiver for resumable::Receiver {
 
     fn has_received_end(&self) -> bool {
         self.has_received_end()
+    }
+
+    async fn confirm_end(&self, is_delivered: impl Future<Output = bool> + Send) {
+        if is_delivered.await {
+            self.confirm_end();
+        }
     }
 
     fn create_pause_guard(&self) -> PauseGuard {

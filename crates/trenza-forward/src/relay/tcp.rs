@@ -35,7 +35,7 @@ use trenza::PauseGuard;
 use trenza_linux::listener::create_tcp_socket;
 pub use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
 use trenza_wire::backoff::Backoff;
-use trenza_wire::protocol::find_error_code;
+use trenza_wire::protocol::{SENDER_CLOSED_CODE, find_error_code};
 
 pub use self::client_state::{ClientState, MAX_MESSAGE_LENGTH};
 use self::inbound::Inbound;
@@ -47,12 +47,6 @@ pub use self::socket::{ClientTable, ProgramSocket, log_dropped_message};
 pub use self::transport::Transport;
 use super::stream::{ByteReceiver, ByteSender, confirm_stream};
 
-/// Ends a stream whose sender's program has closed, and so cannot take the bytes that came for it.
-/// Unlike after an abort, the receiver first delivers that program's bytes, which have all arrived.
-const SENDER_CLOSED_CODE: u64 = 8;
-/// How long a complete message waits for a route or a service. Its client may have closed, and
-/// would not see a reset. An open stream survives an outage of the same length.
-pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(300);
 const CHUNK_LENGTH: usize = 32 << 10;
 /// A message up to this length is read in one call, and held in memory if its stream is blocked.
 const MESSAGE_LENGTH: usize = 1024;
@@ -60,6 +54,7 @@ const MESSAGE_LENGTH: usize = 1024;
 const MAX_DISCARDED_LENGTH: usize = 64 << 20;
 /// Longest delay between two checks of a socket whose last bytes wait for their reader.
 const MAX_CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_ACKNOWLEDGMENT_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A Unix service that has read its last byte has this long to see that the end is no abort.
 const END_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// The delay between two checks of a stream whose bytes precede a reset.
@@ -123,7 +118,14 @@ pub async fn relay(
     if result.is_err() {
         let is_empty = send.count_unacknowledged_bytes() == 0;
         socket.update(|each| each.is_stream_empty = is_empty);
-        let code = match socket.inspect(is_closed_and_delivered) {
+        // If both directions have arrived whole, only the confirmation of the inbound one has failed.
+        let is_unconfirmed = |each: &Directions| {
+            each.has_forwarded_fin
+                && each.outbound.is_delivered()
+                && each.inbound == Inbound::Truncated
+        };
+        let has_ended = socket.inspect(is_unconfirmed) && receive.has_received_end();
+        let code = match has_ended || socket.inspect(is_closed_and_delivered) {
             true => SENDER_CLOSED_CODE,
             false => 0,
         };
@@ -345,7 +347,13 @@ async fn transfer_message(
 /// because a stream wakes its writer only after many acknowledgments.
 fn report_backlog(socket: &ProgramSocket, send: &impl ByteSender) -> u64 {
     let length = send.count_unacknowledged_bytes();
-    socket.update(|each| each.outbound.handle_backlog(Instant::now(), length));
+    let is_barred = send.is_class_barred();
+    socket.update(|each| {
+        each.outbound.handle_backlog(Instant::now(), length);
+        if is_barred {
+            each.outbound.handle_barred_class();
+        }
+    });
     length
 }
 
@@ -462,7 +470,28 @@ async fn copy_to_socket(
         tokio::task::consume_budget().await;
     }
     socket.shut_down_writing();
+    if socket.is_service() {
+        Box::pin(receive.confirm_end(wait_for_acknowledgment(socket))).await;
+    }
     Ok(())
+}
+
+/// Returns whether the program's kernel has acknowledged every byte, once that is known.
+async fn wait_for_acknowledgment(socket: &ProgramSocket) -> bool {
+    let start = Instant::now();
+    while !socket.has_whole_input() {
+        let is_truncated = |each: &Directions| each.inbound == Inbound::Truncated;
+        let delay = compute_check_delay(start);
+        if (tokio::time::timeout(delay, socket.wait_until(is_truncated)).await).is_ok() {
+            return false;
+        }
+    }
+    true
+}
+
+/// The delay of the next look for an acknowledgment, which the kernel has no event for.
+pub fn compute_check_delay(start: Instant) -> Duration {
+    (start.elapsed() / 2).clamp(MIN_ACKNOWLEDGMENT_CHECK_INTERVAL, MAX_CLOSE_CHECK_INTERVAL)
 }
 
 /// Waits until the next bytes or the FIN may be written.

@@ -39,6 +39,8 @@ pub(super) struct ReceiveBuffer {
     is_fin_read: bool,
     /// Whether reports omit the end, although it has arrived.
     pub is_fin_deferred: bool,
+    /// Like `is_fin_deferred`, at the application's request.
+    pub is_fin_withheld: bool,
     /// The highest limit that the peer may know.
     granted_limit: u64,
     window: u64,
@@ -61,6 +63,7 @@ impl ReceiveBuffer {
             has_fin: false,
             is_fin_read: false,
             is_fin_deferred: false,
+            is_fin_withheld: false,
             granted_limit: INITIAL_WINDOW,
             window: INITIAL_WINDOW,
             growth_limit: 0,
@@ -124,7 +127,7 @@ impl ReceiveBuffer {
     pub fn get_confirmed_position(&self) -> u64 {
         match self.kind {
             StreamKind::Distributed if !self.is_fin_read => self.read_offset(),
-            _ if self.is_fin_deferred => self.received_offset,
+            _ if self.is_fin_deferred || self.is_fin_withheld => self.received_offset,
             _ => self.received_position(),
         }
     }

@@ -197,6 +197,17 @@ impl Receiver {
         self.driver.lock().stream.has_received_end()
     }
 
+    /// Makes the other end's [`Sender::finished`] wait for [`confirm_end`](Self::confirm_end) too, so that it
+    /// learns when the bytes have been passed on. Call it before the task that has accepted the stream yields.
+    pub fn withhold_end(&self) {
+        self.driver.lock().stream.withhold_end();
+    }
+
+    /// See [`withhold_end`](Self::withhold_end).
+    pub fn confirm_end(&self) {
+        self.driver.update(|stream, now| stream.confirm_end(now));
+    }
+
     /// The datagrams that have arrived, and have not been read.
     pub fn count_unread_datagrams(&self) -> usize {
         self.driver.lock().stream.count_unread_datagrams()

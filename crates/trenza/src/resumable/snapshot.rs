@@ -81,6 +81,11 @@ impl StreamHandle {
 }
 
 impl RestoredStream {
+    /// Like [`Receiver::withhold_end`], which a snapshot does not record.
+    pub fn withhold_end(&self) {
+        self.driver.lock().stream.withhold_end();
+    }
+
     /// Runs the stream's task on the current runtime. Halves that are dropped reset an open stream.
     pub fn start(self) -> (Sender, Receiver) {
         let id = self.driver.lock().stream.id();

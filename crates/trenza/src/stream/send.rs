@@ -30,6 +30,8 @@ pub struct SendStream {
     /// The last value seen; the protocol discards it when the half ends.
     acknowledged_offset: AtomicU64,
     state: SendState,
+    /// The argument of the latest `set_class`.
+    class: Option<Class>,
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -48,6 +50,7 @@ impl SendStream {
             sink_bytes: None,
             acknowledged_offset: AtomicU64::new(0),
             state: SendState::Open,
+            class: None,
         }
     }
 
@@ -145,6 +148,12 @@ impl SendStream {
     pub fn set_class(&mut self, class: Class) {
         self.connection
             .update(|connection, _| connection.set_stream_class(self.id, class));
+        self.class = Some(class);
+    }
+
+    /// Whether no working link may carry the class from [`set_class`](Self::set_class).
+    pub fn is_class_barred(&self) -> bool {
+        (self.class).is_some_and(|class| self.connection.rate_estimate(class) == 0)
     }
 
     /// Every stream starts in group 0. If the peer has a `connection_window_reserve`, each group may

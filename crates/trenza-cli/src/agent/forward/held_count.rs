@@ -8,10 +8,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use rustix::fs::OFlags;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use tracing::warn;
+use trenza_linux::trusted_path::{SEARCH_FLAGS, create_directories, open_path, read_file};
 
 use crate::config::Name;
 
@@ -33,9 +35,10 @@ pub struct HeldCount {
 /// Removes the files of the previous process, and returns their sum for each service.
 pub fn take_held_counts(state_directory: &Path) -> HashMap<String, u64> {
     let mut counts = HashMap::new();
-    let entries = fs_err::read_dir(state_directory.join(DIRECTORY_NAME));
+    let directory = state_directory.join(DIRECTORY_NAME);
+    let entries = open_path(&directory, SEARCH_FLAGS).and_then(|_| fs_err::read_dir(&directory));
     for path in (entries.into_iter().flatten().flatten()).map(|entry| entry.path()) {
-        let text = fs_err::read_to_string(&path).unwrap_or_default();
+        let text = String::from_utf8(read_file(&path).unwrap_or_default()).unwrap_or_default();
         let service = path.file_stem().unwrap_or_default().to_string_lossy();
         if let Ok(count @ 1..) = text.trim().parse::<u64>() {
             warn!(%service, count, "the agent's previous process has dropped messages at its end");
@@ -109,9 +112,8 @@ async fn write_counts(
 /// The fixed length lets one write replace the content, so that a crash leaves no empty file.
 fn write_count(path: &Path, count: u64, needs_sync: bool) -> io::Result<()> {
     let directory = path.with_file_name("");
-    fs_err::create_dir_all(&directory)?;
-    let mut options = fs_err::File::options();
-    let mut file = (options.create(true).write(true).truncate(false)).open(path)?;
+    create_directories(&directory)?;
+    let mut file = open_path(path, OFlags::WRONLY | OFlags::CREATE)?;
     file.write_all(format!("{count:20}\n").as_bytes())?;
     if needs_sync {
         file.sync_data()?;

@@ -7,6 +7,7 @@
 mod attempt;
 mod deadline;
 mod monitor;
+mod receipt;
 mod sender;
 #[cfg(test)]
 mod tests;
@@ -89,7 +90,7 @@ impl<'a> Record<'a> {
             let route = Box::pin(self.wait_for_route()).await?;
             let route_id = route.id;
             self.has_stream.store(true, Relaxed);
-            let Err(failure) = self.relay_on_route(route).await else {
+            let Err(failure) = Box::pin(self.relay_on_route(route)).await else {
                 break;
             };
             self.has_stream.store(false, Relaxed);

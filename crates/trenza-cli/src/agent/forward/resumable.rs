@@ -9,7 +9,9 @@ use tokio::time::timeout;
 use trenza::resumable::{
     Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
 };
-use trenza_wire::protocol::{InstanceId, Refusal, Request, compute_credit_group, encode_message};
+use trenza_wire::protocol::{
+    InstanceId, OrderTicket, Refusal, Request, compute_credit_group, encode_message,
+};
 use trenza_wire::status::SessionState;
 
 use super::Forward;
@@ -120,21 +122,35 @@ impl Forward {
         session: &Session,
         kind: StreamKind,
     ) -> Result<(Sender, Receiver, Arc<InstanceWatch>)> {
+        self.open_ordered_stream(session, kind, None)
+    }
+
+    pub(super) fn open_ordered_stream(
+        &self,
+        session: &Session,
+        kind: StreamKind,
+        ticket: Option<OrderTicket>,
+    ) -> Result<(Sender, Receiver, Arc<InstanceWatch>)> {
         ensure!(!self.shutdown.is_cancelled(), SHUTDOWN_REASON);
-        let (instance, prefix) = self.encode_attach_prefix(session)?;
+        let (instance, prefix) = self.encode_attach_prefix(session, ticket)?;
         let (sender, receiver) = session.open_stream(prefix.into(), kind);
         let watch = (self.failover).watch_instance(instance, Some(sender.id().session));
         Ok((sender, receiver, watch))
     }
 
     /// Also returns the process that has issued `session`.
-    pub(super) fn encode_attach_prefix(&self, session: &Session) -> Result<(InstanceId, Vec<u8>)> {
+    pub(super) fn encode_attach_prefix(
+        &self,
+        session: &Session,
+        ticket: Option<OrderTicket>,
+    ) -> Result<(InstanceId, Vec<u8>)> {
         let instance = (session.label().try_into().map(InstanceId))
             .context("the session's label is no instance ID")?;
         let prefix = encode_message(&Request::Attach {
             service: self.config.service.clone(),
             class: self.config.class,
             instance,
+            ticket,
         })?;
         Ok((instance, prefix))
     }

@@ -13,7 +13,7 @@ use trenza_wire::protocol::OrderTicket;
 /// The most that the messages in transit may be charged, unless there is only one.
 pub const WINDOW_LENGTH: u64 = 4 << 20;
 /// The charge for a message's stream, beside that for its bytes.
-pub const STREAM_OVERHEAD: u64 = 8 << 10;
+pub const STREAM_OVERHEAD: u64 = 16 << 10;
 /// The delay between two attempts of the oldest message doubles within these limits.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);

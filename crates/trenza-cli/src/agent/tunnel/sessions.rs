@@ -235,6 +235,7 @@ fn describe_session(session: Session, class: ClassName) -> Option<HubSession> {
         service: Name::tunnel(),
         class,
         instance,
+        ticket: None,
     };
     Some(HubSession {
         hub: HubId(u64::from_be_bytes(instance.0)),

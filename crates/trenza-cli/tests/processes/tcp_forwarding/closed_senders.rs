@@ -91,7 +91,7 @@ fn their_bytes_arrive_although_a_new_connection_reuses_the_port() {
     }
 }
 
-/// The service reads only after the agent has ended the stream, and its buffers hold part of the message.
+/// The service reads only after the agent has got the reset, and its buffers hold part of the message.
 #[test]
 fn their_bytes_arrive_although_a_greeting_draws_a_reset() {
     for has_connector in [false, true] {
@@ -106,9 +106,11 @@ fn their_bytes_arrive_although_a_greeting_draws_a_reset() {
         client.write_all(&data).unwrap();
         close_and_expire_socket(client);
         server.write_all(b"greeting").unwrap();
-        wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
+        wait_for_status(&testbed.agents[0], "/forwards/1/received_bytes", 8);
+        std::thread::sleep(Duration::from_secs(1));
 
         assert!(read_to_end(&server) == data);
+        wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
         wait_until("the service's reset", || server.write(b"more").is_err());
         let status = get_status(&testbed.agents[0]);
         assert_eq!(status["forwards"][1]["dropped_message_count"], 0);
@@ -285,7 +287,7 @@ fn messages_that_wait_for_a_gateway_keep_their_order() {
 }
 
 /// Adds the service `extra`, whose accept queue is full.
-fn create_hung_service(testbed: &mut Testbed, has_connector: bool) -> TcpListener {
+pub(super) fn create_hung_service(testbed: &mut Testbed, has_connector: bool) -> TcpListener {
     let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
     let address = listener.local_addr().unwrap();
     SockRef::from(&listener).listen(0).unwrap();

@@ -6,6 +6,7 @@ use trenza_emulator::{Direction, LinkConfig};
 use trenza_testbed::{LinkSpec, TestbedConfig};
 
 use super::aborts::{abort_socket, start_testbed};
+use super::backlogs::start_testbed_with_links;
 use super::*;
 use crate::pauses::{pause_node, write_request};
 use crate::support::{PROGRAM, set_outages};
@@ -40,6 +41,24 @@ fn a_response_precedes_its_reset_after_a_long_stall() {
 #[test]
 fn a_response_precedes_the_reset_of_a_late_close() {
     assert_response_precedes_reset(Duration::from_millis(1200), Duration::from_millis(800));
+}
+
+/// The satellite answers the gateway's pings, which must not count against the client.
+#[test]
+fn a_response_precedes_its_reset_although_the_working_link_bars_its_class() {
+    let mut testbed = start_testbed_with_links(&[(0.0, false), (0.0, true)], false);
+    let mut open = testbed.connect(0, Service::Records).unwrap();
+    open.client.write_all(b"unread").unwrap();
+    open.server.peek(&mut [0]).unwrap();
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    open.server.write_all(b"response").unwrap();
+    drop(open.server);
+    sleep(Duration::from_secs(12));
+
+    set_outages(&mut testbed, &[0], &[]);
+    let mut response = Vec::new();
+    open.client.read_to_end(&mut response).unwrap_err();
+    assert_eq!(response, b"response");
 }
 
 #[test]

@@ -19,21 +19,15 @@ use super::sources::Sources;
 use super::unix::connect_unix;
 use super::{CONNECT_TIMEOUT, ServiceDialer, Target, hash_name};
 use crate::relay::stream::StreamPosition;
-use crate::relay::tcp::{MESSAGE_TIMEOUT, Transport, read_tcp_info};
+use crate::relay::tcp::{Transport, read_tcp_info};
 
 /// The resolution of the queue's timers.
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A service is overloaded from when a stream has waited this long until none waits.
 const OVERLOAD_DELAY: Duration = Duration::from_secs(2);
-/// A service that refuses later than this has first kept the stream waiting, as a hung one does
-/// before its restart.
-const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 const TCP_SYN_SENT: u8 = 2;
 
-struct Waiter {
-    connection: oneshot::Sender<(Socket, WindowSlot)>,
-    failure: Option<oneshot::Sender<io::Error>>,
-}
+type Waiter = oneshot::Sender<io::Result<(Socket, WindowSlot)>>;
 
 #[derive(Default)]
 pub struct Dispatcher {
@@ -116,47 +110,30 @@ impl ServiceDialer {
 
     /// Waits in the service's queue for a connection, which takes no descriptor that is reserved for
     /// a higher `priority`. Every caller passes an equivalent `report_overload`.
-    ///
-    /// If the service fails without refusing at once, and `has_message` holds then, the wait lasts
-    /// [`MESSAGE_TIMEOUT`] longer.
+    /// With `is_ordered`, the service accepts the vehicle's connections in the order of their positions.
     pub async fn connect_tcp(
         &self,
         vehicle_name: &str,
         position: StreamPosition,
+        is_ordered: bool,
         priority: Priority,
         report_overload: impl Fn(bool) + Send + 'static,
-        has_message: impl FnOnce() -> bool,
     ) -> io::Result<(Transport, WindowSlot)> {
-        let (connection_sender, connection) = oneshot::channel();
-        let (failure_sender, failure) = oneshot::channel();
-        let waiter = Waiter {
-            connection: connection_sender,
-            failure: Some(failure_sender),
-        };
-        let (dispatcher, start) = (&*self.dispatcher, Instant::now());
-        let vehicle = hash_name(vehicle_name);
-        let id = dispatcher
-            .access_queue(|queue| queue.add_waiter(Instant::now(), vehicle, position, waiter));
+        let (waiter, connection) = oneshot::channel();
+        let (dispatcher, vehicle) = (&*self.dispatcher, hash_name(vehicle_name));
+        let id = dispatcher.access_queue(|queue| {
+            let id = queue.add_waiter(Instant::now(), vehicle, position, waiter);
+            if is_ordered {
+                queue.require_order(vehicle);
+            }
+            id
+        });
         let _guard = WaiterGuard(dispatcher, id);
         if !std::mem::replace(&mut *dispatcher.is_running.lock().unwrap(), true) {
             tokio::spawn(self.clone().serve_queue(report_overload));
         }
         dispatcher.change.notify_one();
-        let wait_for_failure = async {
-            let error = failure.await.ok()?;
-            if start.elapsed() >= MAX_REFUSAL_DELAY && has_message() {
-                sleep(MESSAGE_TIMEOUT).await;
-                while dispatcher.is_service_accepting() {
-                    sleep(CONNECT_TIMEOUT).await;
-                }
-            }
-            Some(error)
-        };
-        let (socket, slot) = tokio::select! {
-            biased;
-            result = connection => result.map_err(io::Error::other)?,
-            Some(error) = wait_for_failure => return Err(error),
-        };
+        let (socket, slot) = connection.await.map_err(io::Error::other)??;
         check_priority(&socket, priority)?;
         Ok((Transport::register(socket)?, slot))
     }
@@ -181,7 +158,7 @@ impl ServiceDialer {
                             io::Error::new(last_error.kind(), last_error.to_string())
                         }
                     };
-                    drop(waiter.failure.take().map(|sender| sender.send(error)));
+                    drop(waiter.send(Err(error)));
                 }
                 let Some(oldest_time) = queue.get_oldest_time() else {
                     queue.clear_attempts(&addresses);
@@ -253,7 +230,7 @@ impl ServiceDialer {
                 vehicle: Some(vehicle),
             };
             slot.set_held(true);
-            let _ = waiter.connection.send((socket, slot));
+            let _ = waiter.send(Ok((socket, slot)));
         }
         Ok(())
     }

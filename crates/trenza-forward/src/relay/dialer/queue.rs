@@ -1,12 +1,11 @@
 //! The streams that wait for a TCP connection to one service (journal/service-queue.md).
 //!
 //! Invariant: while the service accepts any connection, no stream fails for waiting. Each
-//! established connection goes to the earliest stream of the next vehicle. A stream learns once that
-//! the service has failed, and keeps its position until it leaves.
+//! established connection goes to the earliest stream of the next vehicle.
 //!
 //! Nothing shows in which order concurrent handshakes have entered an accept queue. A vehicle whose
-//! oldest stream has seen the service stall or fail is therefore *sequential*: it takes only the
-//! connections of its own attempts, and each begins after the service has confirmed the previous one.
+//! oldest stream has seen the service stall, or belongs to a backlog, is therefore *sequential*: it takes
+//! only the connections of its own attempts, and each begins after the service has confirmed the previous one.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::SocketAddr;
@@ -24,6 +23,8 @@ const MAX_WINDOW: usize = 128;
 const RECOVERY_DURATION: Duration = Duration::from_secs(1);
 /// A service that accepts nothing for this long, while a stream waits, has stalled.
 const STALL_DELAY: Duration = Duration::from_secs(1);
+/// Beyond this wait, a backlog's rate matters more than its order. A distant service could never catch up.
+const MAX_ORDER_DELAY: Duration = Duration::from_millis(1500);
 /// A SYN counts as dropped after four RTTs and a margin, which doubles with each drop. The kernel
 /// would repeat it only after 1 s, and together with the others of its burst.
 const MIN_SYN_MARGIN: Duration = Duration::from_millis(10);
@@ -34,8 +35,11 @@ pub struct ConnectionQueue<W> {
     /// By ID, which is the order of arrival, with the time of that and the vehicle.
     waiters: BTreeMap<u64, (Instant, u64, W)>,
     next_id: u64,
-    /// The waiters up to this ID have learnt of a failure.
-    failed_id: u64,
+    /// The waiters up to this ID have waited while the service's timeout passed. Failing them together
+    /// keeps a later message from passing one that its agent sends again.
+    timed_out_id: u64,
+    /// The waiters that have arrived before this time are no longer sequential for a backlog's sake.
+    order_time: Option<Instant>,
     /// The waiters up to this ID have seen the service stall.
     stalled_id: u64,
     /// Those that have a waiter.
@@ -49,6 +53,8 @@ pub struct ConnectionQueue<W> {
 
 struct Vehicle {
     turn: u64,
+    /// Its waiters up to this ID belong to a backlog.
+    ordered_id: u64,
     waiter_ids: BTreeMap<u64, StreamPosition>,
     /// The same waiters in their sender's order.
     positions: BTreeSet<(StreamPosition, u64)>,
@@ -104,7 +110,8 @@ impl<W> Default for ConnectionQueue<W> {
         Self {
             waiters: BTreeMap::new(),
             next_id: 0,
-            failed_id: 0,
+            timed_out_id: 0,
+            order_time: None,
             vehicles: HashMap::new(),
             rotation: BTreeMap::new(),
             next_turn: 0,
@@ -130,6 +137,7 @@ impl<W> ConnectionQueue<W> {
             self.rotation.insert(self.next_turn, vehicle);
             Vehicle {
                 turn: self.next_turn,
+                ordered_id: 0,
                 waiter_ids: BTreeMap::new(),
                 positions: BTreeSet::new(),
             }
@@ -137,6 +145,13 @@ impl<W> ConnectionQueue<W> {
         state.waiter_ids.insert(self.next_id, position);
         state.positions.insert((position, self.next_id));
         self.next_id
+    }
+
+    /// Makes `vehicle` sequential for its present waiters.
+    pub fn require_order(&mut self, vehicle: u64) {
+        if let Some(state) = self.vehicles.get_mut(&vehicle) {
+            state.ordered_id = self.next_id;
+        }
     }
 
     pub fn remove_waiter(&mut self, id: u64) -> Option<W> {
@@ -181,14 +196,10 @@ impl<W> ConnectionQueue<W> {
         Some((vehicle, self.remove_waiter(id)?))
     }
 
-    /// Returns the next waiter for which the service has failed. One that has seen it accept outlasts
+    /// Removes the next waiter for which the service has failed. One that has seen it accept outlasts
     /// refusals, so that a restart of the service loses no backlog.
-    pub fn take_failure(
-        &mut self,
-        now: Instant,
-        addresses: &[SocketAddr],
-    ) -> Option<(&mut W, Failure)> {
-        let (id, (arrival, _, waiter)) = self.waiters.range_mut(self.failed_id + 1..).next()?;
+    pub fn take_failure(&mut self, now: Instant, addresses: &[SocketAddr]) -> Option<(W, Failure)> {
+        let (&id, (arrival, ..)) = self.waiters.first_key_value()?;
         let arrival = Some(*arrival);
         let has_failed = |address| {
             self.addresses
@@ -197,13 +208,15 @@ impl<W> ConnectionQueue<W> {
         };
         let failure = if self.accept_time < arrival && addresses.iter().all(has_failed) {
             Failure::Refused
+        } else if id <= self.timed_out_id {
+            Failure::TimedOut
         } else if now >= arrival.max(self.accept_time)? + CONNECT_TIMEOUT {
+            self.timed_out_id = self.next_id;
             Failure::TimedOut
         } else {
             return None;
         };
-        self.failed_id = *id;
-        Some((waiter, failure))
+        Some((self.remove_waiter(id)?, failure))
     }
 
     /// Returns the next attempt, if one is due. `addresses` is in order of preference.
@@ -212,6 +225,7 @@ impl<W> ConnectionQueue<W> {
         if now >= Some(arrival).max(self.accept_time)? + STALL_DELAY {
             self.stalled_id = self.next_id;
         }
+        self.order_time = now.checked_sub(MAX_ORDER_DELAY);
         let mut start_time = arrival;
         for &address in addresses {
             self.addresses.entry(address).or_default();
@@ -251,9 +265,13 @@ impl<W> ConnectionQueue<W> {
     }
 
     fn is_sequential(&self, vehicle: u64) -> bool {
-        let oldest_id =
-            (self.vehicles.get(&vehicle)).and_then(|each| each.waiter_ids.keys().next());
-        oldest_id.is_some_and(|id| *id <= self.stalled_id.max(self.failed_id))
+        let Some(state) = self.vehicles.get(&vehicle) else {
+            return false;
+        };
+        state.waiter_ids.keys().next().is_some_and(|id| {
+            *id <= self.stalled_id
+                || (*id <= state.ordered_id && Some(self.waiters[id].0) > self.order_time)
+        })
     }
 
     /// The time after which an unanswered attempt counts as dropped.

@@ -7,13 +7,14 @@
 use std::time::{Duration, Instant};
 
 use trenza_linux::peer_socket::is_peer_open;
+use trenza_linux::segment_filter::count_dropped_segments;
 
 use super::input_copy::CopyBudget;
 use super::socket::ProgramSocket;
 
 /// Beyond this length, a remote client's message is taken for an endless stream.
 pub const MAX_MESSAGE_LENGTH: u64 = 16 << 20;
-/// Fewer unread bytes than this cannot have closed the socket's receive window.
+/// Fewer unread bytes than this cannot have closed a receive window of the default size.
 pub(super) const MIN_BACKLOG_LENGTH: u64 = 15 << 10;
 /// A check covers this many of the client's round trips, within the limits below.
 const ROUND_TRIP_COUNT: u32 = 4;
@@ -21,7 +22,10 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval of reads while the client fills its window.
 const READ_INTERVAL: Duration = Duration::from_millis(5);
-/// After bulk data, an idle time must exceed the 200 ms after which Linux repeats a lost segment.
+/// Linux repeats a lost segment within these limits (`TCP_RTO_MIN` and `TCP_RTO_MAX`).
+const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
+/// After bulk data, an idle time must last this long.
 const RETRANSMISSION_DELAY: Duration = Duration::from_millis(300);
 /// A client that sends in bursts is open if it is idle for a third of this time, without a loss.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
@@ -51,6 +55,8 @@ struct Arrivals {
     length: u64,
     segment_count: u32,
     out_of_order_count: u32,
+    /// Fewer bytes than this cannot fill the present window.
+    min_backlog_length: u64,
 }
 
 /// Finds the periods in which a remote client's kernel has had nothing to send.
@@ -87,7 +93,7 @@ impl IdleDetector {
         let has_short_segment = length < u64::from(segment_count) * segment_length;
         let is_idle = was_window_open
             && !has_loss
-            && (segment_count == 0 || (has_short_segment && length < MIN_BACKLOG_LENGTH));
+            && (segment_count == 0 || (has_short_segment && length < previous.min_backlog_length));
         if has_loss {
             self.observation = (now, Duration::ZERO);
         }
@@ -139,6 +145,19 @@ impl ProgramSocket {
         }
     }
 
+    /// If the client has tried to send into a closed window, and nothing has arrived since, returns when its
+    /// kernel will have tried again. Its timer has backed off, and a window update need not restart it.
+    fn estimate_resumption_time(&self, now: Instant, info: &libc::tcp_info) -> Option<Instant> {
+        let backlog_time = self.inspect(|each| each.backlog_time)?;
+        let data_age = Duration::from_millis(info.tcpi_last_data_recv.into());
+        let blocked_duration = data_age.saturating_sub(now.saturating_duration_since(backlog_time));
+        (blocked_duration >= MIN_RETRANSMISSION_TIMEOUT
+            && count_dropped_segments(&self.stream).map_or(true, |count| count > 0))
+        .then(|| {
+            backlog_time + RETRANSMISSION_DELAY + blocked_duration.min(MAX_RETRANSMISSION_TIMEOUT)
+        })
+    }
+
     async fn observe_remote_client(&self, budget: Option<&CopyBudget>) -> ClientState {
         let (start, mut detector, mut reader) = (Instant::now(), None::<IdleDetector>, None);
         let mut was_window_open = false;
@@ -154,19 +173,32 @@ impl ProgramSocket {
                 length: info.tcpi_bytes_received,
                 segment_count: info.tcpi_data_segs_in,
                 out_of_order_count: info.tcpi_rcv_ooopack,
+                // A full buffer shrinks the window to as little as two segments, also for the time after it.
+                min_backlog_length: MIN_BACKLOG_LENGTH.min((info.tcpi_rcv_ssthresh / 2).into()),
             };
-            let (now, has_backlog) = (
-                Instant::now(),
-                self.count_unread_bytes() >= MIN_BACKLOG_LENGTH,
-            );
+            let (now, unread_length) = (Instant::now(), self.count_unread_bytes());
+            let resumption_time = self.estimate_resumption_time(now, &info);
+            // The rest of a long segment keeps all of its memory, which can keep the window closed.
+            let has_backlog = unread_length >= arrivals.min_backlog_length
+                || (unread_length > 0 && resumption_time.is_some());
+            if has_backlog {
+                self.update(|each| each.backlog_time = Some(now));
+            }
             if let Some(detector) = &mut detector {
                 let segment_length = info.tcpi_snd_mss.into();
-                if detector.handle_check(now, arrivals, segment_length, was_window_open) {
-                    return ClientState::Open;
+                if detector.handle_check(
+                    now,
+                    arrivals,
+                    segment_length,
+                    was_window_open && !has_backlog,
+                ) {
+                    return match resumption_time.is_some_and(|time| now < time) {
+                        true => ClientState::Unknown,
+                        false => ClientState::Open,
+                    };
                 }
             } else {
-                let backlog_time = self.inspect(|each| each.backlog_time);
-                let busy_time = has_backlog.then_some(now).or(backlog_time);
+                let busy_time = self.inspect(|each| each.backlog_time);
                 detector = Some(IdleDetector::new(now, arrivals, busy_time));
             }
             if self.count_copied_bytes() as u64 > MAX_MESSAGE_LENGTH {
@@ -201,6 +233,7 @@ mod tests {
     /// Returns the number of checks until the client counts as open. `send` gets the index of each check.
     fn count_checks(mut send: impl FnMut(u32, &mut Arrivals)) -> Option<u32> {
         let (start, mut arrivals) = (Instant::now(), Arrivals::default());
+        arrivals.min_backlog_length = MIN_BACKLOG_LENGTH;
         let mut detector = IdleDetector::new(start, arrivals, Some(start));
         (1..1000).find(|index| {
             send(*index, &mut arrivals);

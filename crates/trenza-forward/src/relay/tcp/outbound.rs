@@ -214,6 +214,18 @@ impl Outbound {
         self.extend_flush(now, |count| count + 1);
     }
 
+    /// No working link may carry the bytes, so the answers so far do not show a program that does not read.
+    pub fn handle_barred_class(&mut self) {
+        if let State::Flushing {
+            deadline: None,
+            stalled_answer_count,
+            ..
+        } = &mut self.state
+        {
+            *stalled_answer_count = 0;
+        }
+    }
+
     fn extend_flush(&mut self, now: Instant, update_count: impl FnOnce(u8) -> u8) {
         if self.needs_answers()
             && let State::Flushing {

@@ -56,6 +56,8 @@ pub(super) struct Directions {
     /// Whether the stream's peer had acknowledged all of those when the relay failed.
     pub is_stream_empty: bool,
     pub has_forwarded_fin: bool,
+    /// Whether the relay has passed all of the stream to the socket.
+    has_read_end: bool,
     /// What the stream has not taken of those bytes. An upgrade in place finds no byte in a task.
     pub unsent_bytes: Vec<u8>,
     /// What has been read from the stream, and waits for room in the socket.
@@ -109,6 +111,7 @@ impl ProgramSocket {
                 read_length: 0,
                 is_stream_empty: false,
                 has_forwarded_fin: false,
+                has_read_end: false,
                 unsent_bytes: Vec::new(),
                 unwritten_bytes: Vec::new(),
                 syn_counter: SynCounter::default(),
@@ -399,6 +402,20 @@ impl ProgramSocket {
         !self.has_stream_bytes.load(Relaxed) && self.inspect(|each| each.read_length == 0)
     }
 
+    pub(super) fn is_service(&self) -> bool {
+        self.role == Role::Service
+    }
+
+    /// Whether the stream has ended, and the program's kernel has acknowledged every byte of it.
+    pub fn has_whole_input(&self) -> bool {
+        match self.inspect(|each| (each.has_read_end, each.inbound)) {
+            (true, Inbound::Closed) => true,
+            // The FIN counts as one.
+            (true, Inbound::ShutDown) => self.count_unacknowledged_bytes() <= 1,
+            _ => false,
+        }
+    }
+
     /// Whether the program's kernel lacks bytes that the stream has delivered.
     pub fn has_undelivered_input(&self) -> bool {
         self.inspect(|each| !each.unwritten_bytes.is_empty())
@@ -472,6 +489,7 @@ impl ProgramSocket {
     }
 
     pub(super) fn shut_down_writing(&self) {
+        self.update(|each| each.has_read_end = true);
         // A restored relay reads the stream's end again, and a second call could fail.
         if self.inspect(|each| each.inbound == Inbound::ShutDown) {
             return;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::{Phase, Stream};
 use crate::Instant;
 use crate::resumable::StreamError;
+use crate::resumable::attachment::find_primary;
 
 /// A stream that waited in a buffer during a pause has been accepted this long after it.
 pub const MAX_ACCEPT_DELAY: Duration = Duration::from_secs(10);
@@ -62,6 +63,20 @@ impl<P> Stream<P> {
             for attachment in &mut self.attachments {
                 attachment.report_time = now;
             }
+        }
+    }
+
+    /// Reports the peer's end only after [`confirm_end`](Self::confirm_end).
+    pub fn withhold_end(&mut self) {
+        self.receive.is_fin_withheld = true;
+    }
+
+    /// Ends the effect of [`withhold_end`](Self::withhold_end), and reports that at once.
+    pub fn confirm_end(&mut self, now: Instant) {
+        if std::mem::take(&mut self.receive.is_fin_withheld)
+            && let Some(index) = find_primary(&self.attachments)
+        {
+            self.attachments[index].report_time = now;
         }
     }
 

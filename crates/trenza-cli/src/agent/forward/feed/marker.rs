@@ -4,11 +4,13 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::fs::OFlags;
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use tracing::warn;
 use trenza_forward::relay::read_boot_time;
+use trenza_linux::trusted_path::open_path;
 
 /// A blocked disk delays a feed's first bytes by this time.
 const STORE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -96,7 +98,7 @@ fn measure_time_before_boot(path: &Path) -> Option<Duration> {
 
 fn update_file(path: &Path, is_set: bool) -> io::Result<()> {
     if is_set {
-        return fs_err::write(path, []);
+        return open_path(path, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC).map(drop);
     }
     match fs_err::remove_file(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),

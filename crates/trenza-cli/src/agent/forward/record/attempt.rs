@@ -16,6 +16,7 @@ use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
 use trenza_forward::relay::tcp::{ClientState, relay};
 use trenza_wire::protocol::{OrderTicket, Request};
 
+use super::receipt::ReceiptSender;
 use super::sender::{MAX_COPY_CHARGE, RecordSender};
 use super::{Record, WRITE_DELAY};
 use crate::agent::dialer::{ACQUIRE_TIMEOUT, Lease};
@@ -153,11 +154,11 @@ impl Record<'_> {
     async fn relay_to_connector(
         &self,
         session: &Session,
-        _ticket: Option<OrderTicket>,
+        ticket: Option<OrderTicket>,
     ) -> Result<(), Failure> {
         self.feed_flow.record_stream(None);
         let (mut sender, mut receiver, mut watch) =
-            (self.forward).open_resumable_stream(session, StreamKind::Bytes)?;
+            (self.forward).open_ordered_stream(session, StreamKind::Bytes, ticket)?;
         let (reopener, silence) = (Reopener::new(&sender), Notify::new());
         self.socket.keep_input(RESUMABLE_STREAM_WINDOW);
         let error = tokio::select! {
@@ -205,7 +206,7 @@ impl Record<'_> {
             };
             let session = Box::pin(self.run_with_route_timeout(find_session)).await?;
             let session = session.context("the service is no longer behind a connector")?;
-            let (instance, prefix) = forward.encode_attach_prefix(&session)?;
+            let (instance, prefix) = forward.encode_attach_prefix(&session, None)?;
             let id = reopener.reopen_stream(&session, prefix.into());
             *watch = forward.failover.watch_instance(instance, Some(id.session));
         }
@@ -229,13 +230,14 @@ impl Record<'_> {
     async fn relay_to_gateway(
         &self,
         lease: &Lease,
-        _ticket: Option<OrderTicket>,
+        ticket: Option<OrderTicket>,
     ) -> Result<(), Failure> {
         let Forward { config, dialer, .. } = self.forward;
         let request = Request::Tcp {
             service: config.service.clone(),
             class: config.class,
             can_restart: true,
+            ticket,
         };
         self.socket.keep_input(PLAIN_STREAM_WINDOW);
         let open = Box::pin(dialer.open_stream(&lease.connection, &request));
@@ -246,7 +248,13 @@ impl Record<'_> {
         stream.assign_credit(&config.service);
         self.feed_flow.record_stream(Some(&lease.connection));
         let silence = Notify::new();
-        let relay = self.relay_socket(&mut stream.send, &mut stream.receive, &silence);
+        let mut sender = ReceiptSender::new(
+            &mut stream.send,
+            &lease.connection,
+            dialer,
+            ticket.is_some(),
+        );
+        let relay = self.relay_socket(&mut sender, &mut stream.receive, &silence);
         let Err(error) = relay.await else {
             return Ok(());
         };

@@ -60,7 +60,7 @@ fn a_waiter_fails_once_all_addresses_refuse_or_none_accepts_within_the_timeout()
         (Instant::now(), ConnectionQueue::default(), list_addresses());
     queue.add_waiter(now, 0, StreamPosition::default(), 1);
     let failure = queue.take_failure(now + CONNECT_TIMEOUT, &addresses);
-    assert_eq!(failure, Some((&mut 1, Failure::TimedOut)));
+    assert_eq!(failure, Some((1, Failure::TimedOut)));
     queue.add_waiter(now, 0, StreamPosition::default(), 2);
     for address in addresses {
         assert_eq!(queue.take_failure(now, &addresses), None);
@@ -73,16 +73,43 @@ fn a_waiter_fails_once_all_addresses_refuse_or_none_accepts_within_the_timeout()
     }
     assert_eq!(
         queue.take_failure(now, &addresses),
-        Some((&mut 2, Failure::Refused))
+        Some((2, Failure::Refused))
     );
-    let attempt = Attempt {
-        address: addresses[0],
-        vehicle: 0,
-    };
-    assert_eq!(
-        [(); 2].map(|()| queue.pop_waiter(attempt)),
-        [Some((0, 1)), Some((0, 2))]
-    );
+    assert_eq!(queue.get_oldest_time(), None);
+}
+
+#[test]
+fn all_waiters_fail_at_the_timeout_of_the_oldest() {
+    let (start, mut queue, addresses) =
+        (Instant::now(), ConnectionQueue::default(), list_addresses());
+    let now = start + CONNECT_TIMEOUT;
+    for (time, waiter) in [(start, 1), (now, 2)] {
+        queue.add_waiter(time, 0, StreamPosition::default(), waiter);
+    }
+    for waiter in [1, 2] {
+        let failure = queue.take_failure(now, &addresses);
+        assert_eq!(failure, Some((waiter, Failure::TimedOut)));
+    }
+    queue.add_waiter(now, 0, StreamPosition::default(), 3);
+    assert_eq!(queue.take_failure(now, &addresses), None);
+}
+
+#[test]
+fn a_backlog_is_sequential_until_it_has_waited_too_long() {
+    let (start, mut queue, [address, _]) =
+        (Instant::now(), ConnectionQueue::default(), list_addresses());
+    for index in 0..100 {
+        queue.add_waiter(start, 0, StreamPosition::default(), index);
+    }
+    queue.require_order(0);
+    let rtt = Duration::from_millis(100);
+    for now in (0..16).map(|index| start + index * rtt) {
+        let attempts = Vec::from_iter(std::iter::from_fn(|| queue.start_attempt(now, &[address])));
+        assert_eq!(attempts.len() > 1, now >= start + MAX_ORDER_DELAY);
+        queue.end_attempt(now, attempts[0], AttemptResult::Connected { rtt });
+        queue.pop_waiter(attempts[0]).unwrap();
+        queue.release_vehicle(address, 0);
+    }
 }
 
 /// The service stalls, and then completes or confirms the handshakes in any order.

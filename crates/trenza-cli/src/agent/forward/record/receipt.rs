@@ -1,0 +1,86 @@
+//! Asks a direct service's gateway when the service has all of a stream (journal/delivery-receipts.md).
+//!
+//! QUIC's acknowledgment shows only that the gateway has the bytes. A connector needs no request, since it
+//! confirms the end of a resumable stream that late.
+
+use anyhow::Result;
+use trenza::{Connection, SendStream};
+use trenza_forward::relay::stream::ByteSender;
+use trenza_wire::protocol::{Refusal, Request};
+
+use crate::agent::dialer::Dialer;
+
+/// A service's socket takes this many bytes at once, so its answer shows that it has them.
+const MAX_UNCONFIRMED_LENGTH: u64 = 4 << 10;
+
+pub struct ReceiptSender<'a> {
+    sender: &'a mut SendStream,
+    connection: &'a Connection,
+    dialer: &'a Dialer,
+    /// Whether even a short stream needs its receipt.
+    is_ordered: bool,
+    is_finished: bool,
+}
+
+impl<'a> ReceiptSender<'a> {
+    pub fn new(
+        sender: &'a mut SendStream,
+        connection: &'a Connection,
+        dialer: &'a Dialer,
+        is_ordered: bool,
+    ) -> Self {
+        Self {
+            sender,
+            connection,
+            dialer,
+            is_ordered,
+            is_finished: false,
+        }
+    }
+
+    async fn wait_for_receipt(&self) -> Result<()> {
+        let stream = self.sender.id().0;
+        let request = Request::Receipt { stream };
+        let mut query = loop {
+            match self.dialer.open_stream(self.connection, &request).await {
+                Ok(query) => break query,
+                Err(_) => (self.connection.close_reason()).map_or(Ok(()), Err)?,
+            }
+        };
+        // An error of this stream would repeat the one that the read returns.
+        let _ = query.send.finish();
+        match query.receive.read(&mut [0]).await.map_err(Into::into) {
+            // A gateway of release 0.5 gives no receipts.
+            Err(error) if Refusal::find(&error) != Some(Refusal::InvalidRequest) => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl ByteSender for ReceiptSender<'_> {
+    fn write(&mut self, data: &[u8]) -> impl Future<Output = Result<usize>> + Send {
+        ByteSender::write(self.sender, data)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.is_finished = true;
+        ByteSender::finish(self.sender)
+    }
+
+    async fn finished(&self) -> Result<()> {
+        let acknowledgment = ByteSender::finished(self.sender);
+        let needs_receipt = || self.sender.written_offset() > MAX_UNCONFIRMED_LENGTH;
+        if !(self.is_finished && (self.is_ordered || needs_receipt())) {
+            return acknowledgment.await;
+        }
+        tokio::try_join!(biased; acknowledgment, Box::pin(self.wait_for_receipt())).map(drop)
+    }
+
+    fn reset(&mut self, code: u64) {
+        self.sender.reset(code);
+    }
+
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        self.sender.count_unacknowledged_bytes()
+    }
+}

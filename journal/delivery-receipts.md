@@ -1,0 +1,19 @@
+# A message is delivered when the service's kernel has it
+
+**Found by** independent checks of connectors, by models.
+
+**How it showed.** A slow service had sent a greeting, or had shut down its sending direction. The connector was killed or stopped. The service got a part of the message, and nothing was counted or logged.
+
+**Cause.** The agent took the node's acknowledgment and any byte or FIN from the service for a delivery. The node acknowledges what is still in its buffers.
+
+| Option | Result |
+| --- | --- |
+| The node holds the service's FIN back until it has delivered everything | Not built. It breaks a half-close, and does nothing for a greeting |
+| The node turns `SO_LINGER` off once its socket has the last byte | Not built. Its crash would then look like a clean close to the service |
+| **A connector confirms the end of a resumable stream only once the service's kernel has acknowledged every byte** | Chosen. It needs no new frame, so agents of release 0.5 gain from it too |
+| **For a direct service, the agent asks on another stream** | Chosen, since QUIC's acknowledgment cannot wait. It asks only above 4 KiB, or in a backlog. A gateway of release 0.5 refuses the request, which counts as its acknowledgment did |
+
+**Cost.** One more report for each resumable connection, and one short stream for each direct one that asks. The kernel has no event for an acknowledgment, so the node looks after 5 ms, and then up to once a second.
+The agent cannot tell a connector's release, so a message to a service that stays silent and keeps its connection still counts as dropped if the node then fails.
+
+**Tests.** `messages_are_delivered_or_counted_at_a_nodes_crash`, `messages_are_delivered_or_counted_at_a_nodes_stop`.
