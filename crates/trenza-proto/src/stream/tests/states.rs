@@ -192,6 +192,20 @@ fn a_stopped_stream_is_not_completed_before_its_sender_has_the_request() {
 }
 
 #[test]
+fn only_the_packet_with_the_first_discarded_byte_is_refused_after_a_stop() {
+    let [mut client, mut server] = create_peers(&TransportConfig::default());
+    let id = client.open(Class::Standard);
+    (client.streams.write(Instant::ZERO, id, b"data")).unwrap();
+    client.flush_to(&mut server);
+    server.streams.stop(id, 9);
+    (client.streams.write(Instant::ZERO, id, &[0; 4000])).unwrap();
+    let packets = client.send_all();
+    let refused = (0..packets.len()).filter(|index| !server.receive(&packets[*index]));
+    assert_eq!(Vec::from_iter(refused), [0]);
+    assert!(packets.len() > 1);
+}
+
+#[test]
 fn deadline_resets_only_an_unacknowledged_stream() {
     let [mut client, mut server] = create_peers(&TransportConfig::default());
     let deadline = Instant::ZERO + RTT;
