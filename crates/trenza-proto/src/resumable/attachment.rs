@@ -40,10 +40,12 @@ pub(super) struct Attachment<P> {
     pub is_report_only: bool,
     /// Client: whether an attachment for reports was opened beside it.
     pub has_report_attachment: bool,
-    /// Client: whether a probe of its route has waited behind its backlog.
+    /// Client: whether it has had a backlog in either direction, which delays requests or their answers.
     pub is_request_delayed: bool,
-    /// The peer's first request is routine, and a later one may follow its pause.
-    pub received_request_count: u8,
+    /// Client: whether it carries no data until it is established.
+    pub awaits_peer: bool,
+    /// Client: whether its pipe is sent in another class than the stream's.
+    pub has_substitute_class: bool,
     pub probe: Probe,
     pub decoder: Decoder,
     /// The offset of the next byte that arrives.
@@ -65,13 +67,22 @@ pub(super) struct Attachment<P> {
     requested_position: u64,
     blocked_limit: u64,
     pub last_request: Instant,
+    /// The payload that has arrived since that request.
+    length_since_request: u64,
+    /// The payload that arrived between the latest answered request and its answer.
+    length_before_answer: u64,
     last_data: Instant,
     pub last_received_data: Instant,
+    /// Since when each read has ended within a frame of data, or `NEVER`. The peer writes whole frames,
+    /// so its bytes have been waiting for that long.
+    partial_input_start: Instant,
     /// When received data last followed a gap.
     flow_start: Instant,
     /// The same for sent data.
     outflow_start: Instant,
     pub last_sent_report: Instant,
+    /// The offset in the pipe at which that report ends.
+    report_end_offset: u64,
     /// Frames that the pipe has not accepted yet.
     output: Vec<u8>,
     /// The bytes that the pipe has accepted.
@@ -109,7 +120,8 @@ impl<P> Attachment<P> {
             is_report_only: false,
             has_report_attachment: false,
             is_request_delayed: false,
-            received_request_count: 0,
+            awaits_peer: false,
+            has_substitute_class: false,
             probe,
             decoder: Decoder::default(),
             receive_offset: 0,
@@ -124,11 +136,15 @@ impl<P> Attachment<P> {
             blocked_limit: 0,
             payload_length: 0,
             last_request: Instant::ZERO,
+            length_since_request: 0,
+            length_before_answer: 0,
             last_data: Instant::ZERO,
             last_received_data: Instant::ZERO,
+            partial_input_start: Instant::NEVER,
             flow_start: Instant::ZERO,
             outflow_start: Instant::ZERO,
             last_sent_report: Instant::ZERO,
+            report_end_offset: 0,
             output: Vec::new(),
             written_length: 0,
             _count: AttachmentCount(Arc::clone(counters)),
@@ -193,6 +209,15 @@ impl<P> Attachment<P> {
                 has_fin: position > buffer.received_offset(),
             });
             (self.report_time, self.last_sent_report) = (Instant::NEVER, now);
+            self.report_end_offset = self.get_queued_offset();
+        }
+    }
+
+    /// The offset in the pipe of the latest report, which may still wait for room there.
+    pub fn get_report_offset(&self, now: Instant) -> u64 {
+        match self.is_answer_due || self.report_time <= now {
+            true => self.get_queued_offset(),
+            false => self.report_end_offset,
         }
     }
 
@@ -299,11 +324,42 @@ impl<P> Attachment<P> {
             && self.has_received_since(answer_deadline.max(now - BACKLOG_MARGIN))
     }
 
+    /// Whether the peer's bytes have been waiting for longer than the repair of a loss takes.
+    pub fn has_partial_input_backlog(&self, now: Instant) -> bool {
+        let rtt = self.probe.hop().map_or(Duration::ZERO, |hop| hop.min_rtt);
+        now - self.partial_input_start >= rtt + BACKLOG_MARGIN
+    }
+
+    /// The decoder has taken all bytes of a read.
+    pub fn record_read_end(&mut self, now: Instant) {
+        self.is_request_delayed |=
+            self.has_partial_input_backlog(now) || self.has_input_backlog(now);
+        self.partial_input_start = match self.decoder.has_partial_payload() {
+            true => self.partial_input_start.min(now),
+            false => Instant::NEVER,
+        };
+    }
+
     pub fn has_received_since(&self, time: Instant) -> bool {
         self.last_received_data >= time
     }
 
-    pub fn record_received_data(&mut self, now: Instant) {
+    /// The bytes that still precede the answer to the open request, if the peer's backlog is as long as
+    /// at the previous one.
+    pub fn estimate_length_before_answer(&self) -> u64 {
+        match self.probe.has_request() {
+            true => (self.length_before_answer).saturating_sub(self.length_since_request),
+            false => 0,
+        }
+    }
+
+    pub fn record_answer(&mut self) {
+        self.length_before_answer = self.length_since_request;
+    }
+
+    pub fn record_received_data(&mut self, now: Instant, length: u64) {
+        self.receive_offset += length;
+        self.length_since_request += length;
         if now - self.last_received_data > MAX_FLOW_GAP {
             self.flow_start = now;
         }
@@ -315,7 +371,7 @@ impl<P> Attachment<P> {
     pub fn queue_request(&mut self, now: Instant) {
         self.queue_frame(&Frame::ReportRequest);
         (self.requested_position, self.last_request) = (self.sent_position, now);
-        self.needs_probe = false;
+        (self.needs_probe, self.length_since_request) = (false, 0);
         self.probe.record_request(now, self.get_queued_offset());
     }
 

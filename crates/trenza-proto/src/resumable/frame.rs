@@ -310,6 +310,11 @@ pub struct Decoder {
 }
 
 impl Decoder {
+    /// Whether some of the bytes that belong to the latest [`Frame::Data`] are still to come.
+    pub(super) fn has_partial_payload(&self) -> bool {
+        self.remaining_payload > 0
+    }
+
     /// Takes from `input` the bytes that belong to the latest [`Frame::Data`].
     pub fn take_payload<'a>(&mut self, input: &mut &'a [u8]) -> &'a [u8] {
         let length = self.remaining_payload.min(input.len() as u64);

@@ -122,4 +122,18 @@ pub trait Pipes<P> {
     fn is_stalled(&mut self, _route: RouteId) -> bool {
         false
     }
+
+    /// Client: whether the connection of `route` has ended.
+    fn is_route_closed(&mut self, _route: RouteId) -> bool {
+        false
+    }
+
+    /// Client: whether links work, but none of them may carry the stream's class.
+    fn is_class_barred(&mut self) -> bool {
+        false
+    }
+
+    /// Client: sends `pipe` in a class that a working link carries if `is_substituted`, and otherwise in
+    /// the stream's own.
+    fn set_substitute_class(&mut self, _pipe: &P, _is_substituted: bool) {}
 }

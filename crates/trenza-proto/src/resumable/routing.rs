@@ -12,6 +12,8 @@ use crate::Instant;
 /// The wait after a pipe could not be opened, or ended before the peer answered on it.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A route whose node has dropped a distributed stream ranks after the other for this long.
+const DROP_MEMORY: Duration = Duration::from_secs(60);
 /// A feed stays on a working primary for this long, while the next connection opens its other paths.
 const MOVE_DELAY: Duration = Duration::from_millis(300);
 /// A stream pauses for its move on a link with this much queue. On any other, it repeats the bytes of one
@@ -29,6 +31,16 @@ struct Handover {
     pauses_data: bool,
     /// When the stream moves without that answer, which may wait behind a backlog.
     deadline: Instant,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct DelayedReport {
+    /// That of its attachment.
+    pub sequence: u64,
+    /// Its offset in the pipe, or `None` for the peer's answer to the open request.
+    pub offset: Option<u64>,
+    /// Since when it has waited while a link worked.
+    pub start_time: Instant,
 }
 
 /// What the accepting process can know of a stream.
@@ -65,6 +77,10 @@ pub(super) struct Router {
     pub search_time: Option<Instant>,
     /// When an unacknowledged reset is also sent on the standby route.
     pub reset_deadline: Option<Instant>,
+    /// While the stream is detached, when it next checks whether a link may carry its class.
+    pub class_check_time: Option<Instant>,
+    /// Distributed stream: a report that waits behind much data.
+    pub delayed_report: Option<DelayedReport>,
     /// The primary and the standby route.
     targets: [Option<Target>; 2],
     uses_standby: bool,
@@ -78,6 +94,10 @@ struct Target {
     route: RouteId,
     retry_time: Instant,
     retry_delay: Duration,
+    /// When an attempt last failed or was dropped.
+    failure_time: Option<Instant>,
+    /// When its node last dropped the stream, within [`DROP_MEMORY`].
+    drop_time: Option<Instant>,
 }
 
 impl Router {
@@ -96,6 +116,8 @@ impl Router {
             has_reached_peer: false,
             search_time: None,
             reset_deadline: None,
+            class_check_time: None,
+            delayed_report: None,
             targets: [None; 2],
             uses_standby,
             next_sequence: 0,
@@ -111,6 +133,8 @@ impl Router {
                 route,
                 retry_time: Instant::ZERO,
                 retry_delay: MIN_RETRY_DELAY,
+                failure_time: None,
+                drop_time: None,
             };
             let target = self.find_target(route).copied();
             if target.is_none() {
@@ -207,11 +231,36 @@ impl Router {
         match self.find_target(route) {
             Some(target) if was_established => target.retry_delay = MIN_RETRY_DELAY,
             Some(target) => {
+                target.failure_time = Some(now);
                 target.retry_time = now + target.retry_delay;
                 target.retry_delay = max_retry_delay.min(2 * target.retry_delay);
             }
             None => {}
         }
+    }
+
+    /// The node of `route` has dropped an established attachment. After a repeated drop, the next attempt
+    /// waits unless that attachment `is_useful`, which means that the stream has advanced on it.
+    pub fn record_drop(&mut self, now: Instant, route: RouteId, is_useful: bool) {
+        if let Some(target) = self.find_target(route) {
+            target.failure_time = Some(now);
+            if target.drop_time.replace(now).is_some() && !is_useful {
+                target.retry_time = now + MAX_RETRY_DELAY;
+            }
+        }
+    }
+
+    /// Forgets old drops, or all of them if the route that the stream took instead `has_fault`.
+    pub fn expire_drops(&mut self, now: Instant, has_fault: bool) {
+        for target in self.targets.iter_mut().flatten() {
+            (target.drop_time).take_if(|time| has_fault || now - *time >= DROP_MEMORY);
+        }
+    }
+
+    /// Whether there is a route, and each has failed or dropped an attempt at `time` or later.
+    pub fn has_each_route_failed_since(&self, time: Instant) -> bool {
+        let failure_times = (self.targets.iter().flatten()).map(|target| target.failure_time);
+        failure_times.min().flatten() >= Some(time)
     }
 
     /// Gives the highest epoch to the best attachment, and returns whether the stream has moved. A
@@ -315,7 +364,10 @@ impl Router {
 
     fn order_targets(&self) -> [Option<Target>; 2] {
         match self.targets {
-            [Some(first), Some(second)] if Some(first.route) == self.avoided_route => {
+            [Some(first), Some(second)]
+                if Some(first.route) == self.avoided_route
+                    || first.drop_time > second.drop_time =>
+            {
                 [Some(second), Some(first)]
             }
             targets => targets,

@@ -1,13 +1,15 @@
 //! A stream whose one direction is faster than its link.
 
+use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use trenza_proto::resumable::{Expiry, Hedging, StreamKind};
+use trenza_proto::resumable::{Attach, Expiry, Hedging, RouteId, RouteTable, Stream, StreamKind};
 
 use crate::application::Traffic;
 use crate::network::{ACCEPTOR, CLIENT, Network};
-use crate::testbed::{Fault, Testbed};
+use crate::sessions::{build_attach, get_id};
+use crate::testbed::{Fault, OWNER, Testbed};
 
 const DATAGRAMS: StreamKind = StreamKind::Datagrams(Expiry {
     deadline: Duration::from_secs(3),
@@ -142,4 +144,141 @@ fn a_flow_leaves_a_crashed_gateway_while_its_standby_has_a_backlog_of_replies() 
             "crash at {crash_ms} ms: {age:?}"
         );
     }
+}
+
+/// `side` must get the answer to its ping within three round trips, while `sending_side` has a backlog.
+#[track_caller]
+fn assert_prompt_answer(hedging: Hedging, sending_side: usize, side: usize) {
+    let mut testbed = create_testbed(StreamKind::Bytes, hedging, sending_side, SILENCE_MS);
+    testbed.routes.standby = None;
+    testbed.run_for(Duration::from_secs(20));
+    let time = testbed.network.now;
+    (testbed.applications[side][0].stream).request_confirmation(time);
+    testbed.run_for(6 * testbed.network.one_way_delay);
+    let poll = testbed.applications[side][0].stream.poll_confirmation(time);
+    assert!(poll.is_ready(), "late answer: {hedging:?}, side = {side}");
+}
+
+#[test]
+fn a_request_does_not_wait_behind_its_senders_backlog() {
+    for side in [CLIENT, ACCEPTOR] {
+        for hedging in [Hedging::Off, Hedging::Delayed] {
+            assert_prompt_answer(hedging, side, side);
+        }
+    }
+}
+
+/// An open bug: the acceptor would copy every byte to an attachment for reports.
+#[test]
+#[should_panic(expected = "late answer")]
+fn known_issue_permanent_hedging_with_one_gateway_answers_beside_a_backlog() {
+    assert_prompt_answer(Hedging::Permanent, ACCEPTOR, CLIENT);
+}
+
+/// A node must confirm its client within the recovery bound, while the pipe holds `capacity` bytes of an
+/// upload.
+#[track_caller]
+fn assert_node_confirms_client(capacity: u64) {
+    let mut testbed = create_testbed(StreamKind::Distributed, Hedging::Off, CLIENT, SILENCE_MS);
+    testbed.network.capacity = capacity;
+    testbed.run_for(Duration::from_secs(20));
+    let time = testbed.network.now;
+    (testbed.applications[ACCEPTOR][0].stream).request_confirmation(time);
+    testbed.run_for(Duration::from_millis(1090));
+    let node = testbed.applications[ACCEPTOR].last().unwrap();
+    let poll = node.stream.poll_confirmation(time);
+    assert_eq!(poll, Poll::Ready(Ok(())), "late answer");
+}
+
+#[test]
+fn a_node_gets_its_answer_beside_an_upload_that_was_buffered_for_a_faster_link() {
+    assert_node_confirms_client(256 << 10);
+}
+
+#[test]
+fn a_client_gets_its_answer_beside_a_distributed_download_that_was_buffered_for_a_faster_link() {
+    let mut testbed = create_testbed(StreamKind::Distributed, Hedging::Off, ACCEPTOR, SILENCE_MS);
+    testbed.run_for(Duration::from_secs(20));
+    let time = testbed.network.now;
+    (testbed.applications[CLIENT][0].stream).request_confirmation(time);
+    testbed.run_for(Duration::from_millis(1090));
+    let poll = testbed.applications[CLIENT][0]
+        .stream
+        .poll_confirmation(time);
+    assert_eq!(poll, Poll::Ready(Ok(())));
+}
+
+/// An open bug: a distributed stream has no attachment for reports, and keeps a pipe with a short backlog.
+#[test]
+#[should_panic(expected = "late answer")]
+fn known_issue_node_gets_its_answer_beside_a_short_backlog() {
+    assert_node_confirms_client(100 << 10);
+}
+
+#[test]
+fn the_sender_of_a_backlog_sees_steady_progress() {
+    for kind in [StreamKind::Bytes, StreamKind::Distributed] {
+        for side in [CLIENT, ACCEPTOR] {
+            let mut testbed = create_testbed(kind, Hedging::Off, side, SILENCE_MS);
+            testbed.run_for(Duration::from_secs(20));
+            for _ in 0..100 {
+                let read_count = testbed.stores[1 - side].read_count;
+                testbed.run_for(Duration::from_millis(600));
+                let offset = testbed.applications[side][0].stream.confirmed_offset();
+                assert!(offset >= read_count, "{kind:?}, side = {side}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_new_attachment_does_not_repeat_what_the_client_has() {
+    let mut network = Network::new(0);
+    let (now, attach) = (network.now, build_attach(get_id(0, 0), StreamKind::Bytes));
+    let mut stream = Stream::accept(now, &attach, Arc::default());
+    stream.write(now, &[0; 10_000]).unwrap();
+    for (gateway, received_offset) in [(0, 0), (1, 9000)] {
+        let pipe = network.add_pipe(gateway, OWNER);
+        let attach = Attach {
+            sequence: gateway as u64,
+            received_offset,
+            ..attach
+        };
+        stream.attach(now, &mut network.get_end(ACCEPTOR), &attach, pipe);
+        stream.transmit(now, &mut network.get_end(ACCEPTOR));
+    }
+    let length = network.sent_bytes[1][ACCEPTOR];
+    assert!((1000..1100).contains(&length), "length = {length}");
+}
+
+/// The gateway loses the acceptor, and still delivers the download that it has buffered.
+#[track_caller]
+fn assert_download_leaves_gateway(is_reported: bool) {
+    let mut testbed = create_testbed(StreamKind::Bytes, Hedging::Off, ACCEPTOR, SILENCE_MS);
+    let table = Arc::<RouteTable>::default();
+    (testbed.applications[CLIENT][0].stream).set_route_table(Arc::clone(&table));
+    testbed.run_for(Duration::from_secs(20));
+    for pipe in testbed.network.pipes.values_mut() {
+        pipe.buffered_length = pipe.directions[CLIENT].written_length;
+    }
+    testbed.apply_fault(Fault::LoseBackend(0, Duration::from_secs(5)));
+    testbed.run_for(Duration::from_millis(500));
+    if is_reported {
+        table.report_silence(RouteId(0));
+    }
+    testbed.run_for(Duration::from_millis(590));
+    let length = testbed.network.sent_bytes[1][ACCEPTOR];
+    assert!(length > 1000, "the download has not moved");
+}
+
+#[test]
+fn buffered_bytes_do_not_refute_a_gateways_report_of_silence() {
+    assert_download_leaves_gateway(true);
+}
+
+/// An open bug: without the gateway's report, its buffered bytes postpone the deadline of each probe.
+#[test]
+#[should_panic(expected = "has not moved")]
+fn known_issue_download_leaves_a_gateway_that_reports_no_silence() {
+    assert_download_leaves_gateway(false);
 }

@@ -36,6 +36,10 @@ pub struct Pipe {
     pub is_silent: bool,
     /// The gateway acknowledges the client's bytes even though it is silent.
     pub is_acknowledging: bool,
+    /// The client can read this many bytes even though the gateway is silent, since that has buffered them.
+    pub buffered_length: u64,
+    /// Whether the client sends it in a class that a link may carry.
+    pub has_substitute_class: bool,
     /// The client's first write, which a test can deliver again.
     pub first_write: Vec<u8>,
     acknowledgments: VecDeque<(Instant, u64)>,
@@ -66,6 +70,8 @@ pub struct Network {
     pub is_acceptor_unreachable: bool,
     /// By gateway, the error with which it refuses every pipe.
     pub refusals: [Option<PipeError>; GATEWAY_COUNT],
+    /// Whether no link may carry the stream's class.
+    pub is_class_barred: bool,
     /// Whether no pipe can be opened.
     pub is_at_pipe_limit: bool,
     /// By gateway and sending end.
@@ -99,6 +105,7 @@ impl Network {
             queue_delay: Duration::ZERO,
             is_acceptor_unreachable: false,
             refusals: Default::default(),
+            is_class_barred: false,
             is_at_pipe_limit: false,
             sent_bytes: Default::default(),
             write_counts: [0; 2],
@@ -200,7 +207,11 @@ impl Pipes<PipeId> for End<'_> {
         if direction.failure_time.is_some_and(|time| time <= now) {
             return Err(PipeError::Closed);
         }
-        let is_passing = !pipe.is_silent && network.pause_ends[pipe.gateway] <= now;
+        let has_link =
+            !network.is_class_barred || self.side == ACCEPTOR && pipe.has_substitute_class;
+        let is_buffered = self.side == CLIENT && direction.read_length < pipe.buffered_length;
+        let is_passing =
+            has_link && (is_buffered || !pipe.is_silent) && network.pause_ends[pipe.gateway] <= now;
         let Some((_, chunk)) = direction
             .chunks
             .front()
@@ -314,6 +325,14 @@ impl Pipes<PipeId> for End<'_> {
         let network = &mut *self.network;
         (!network.is_at_pipe_limit)
             .then(|| network.add_pipe(get_gateway(route), crate::testbed::OWNER))
+    }
+
+    fn is_class_barred(&mut self) -> bool {
+        self.network.is_class_barred
+    }
+
+    fn set_substitute_class(&mut self, id: &PipeId, is_substituted: bool) {
+        self.network.pipes.get_mut(id).unwrap().has_substitute_class = is_substituted;
     }
 }
 

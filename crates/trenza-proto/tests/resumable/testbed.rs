@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trenza_proto::resumable::{
     Admission, Attach, Budget, BudgetLimits, Counters, Decoder, Frame, Hedging, Pipes, ResumableId,
-    RouteId, Routes, SessionId, SessionLimits, SessionTable, Stream, StreamKind,
+    RouteId, Routes, SessionId, SessionLimits, SessionTable, Stream, StreamError, StreamKind,
 };
 use trenza_proto::{Class, Instant};
 
@@ -54,6 +54,8 @@ pub struct Testbed {
     pub table: SessionTable<usize>,
     pub created_count: usize,
     pub routes: Routes,
+    /// By gateway, the time after which its node drops each attachment unread.
+    pub drop_delays: [Option<Duration>; GATEWAY_COUNT],
     kind: StreamKind,
     faults: Vec<(Instant, Fault)>,
     /// The pipes that no stream has taken. Those without a decoder were rejected.
@@ -96,6 +98,7 @@ impl Testbed {
                 primary: Some(RouteId(0)),
                 standby: Some(RouteId(1)),
             },
+            drop_delays: Default::default(),
             kind,
             faults: Vec::new(),
             new_pipes: BTreeMap::new(),
@@ -239,6 +242,11 @@ impl Testbed {
                     attach,
                     id,
                 );
+                let pipe = self.network.pipes.get_mut(&id).unwrap();
+                if let Some(delay) = self.drop_delays[pipe.gateway] {
+                    applications[index].read_result = Some(Err(StreamError::Detached));
+                    pipe.directions[ACCEPTOR].failure_time = Some(now + delay);
+                }
             }
             Err(rejection) => {
                 let mut bytes = Vec::new();

@@ -68,6 +68,24 @@ fn a_client_that_answers_after_another_process_has_appeared_survives_a_loss_of_i
     assert_clean_ends(testbed);
 }
 
+#[test]
+fn a_stream_whose_class_has_no_link_survives_the_loss_of_its_attachments() {
+    for fault in [Fault::Upgrade, Fault::Verdict(0)] {
+        let mut testbed = create_testbed();
+        testbed.run_for(5 * SECOND);
+        testbed.network.is_class_barred = true;
+        let read_counts = testbed.stores.each_ref().map(|store| store.read_count);
+        for _ in 0..3 {
+            testbed.schedule_fault(10 * SECOND, fault);
+            testbed.run_for(2 * DETACHED_TIMEOUT);
+        }
+        let counts = testbed.stores.each_ref().map(|store| store.read_count);
+        assert_eq!(counts, read_counts, "data has left in another class");
+        testbed.network.is_class_barred = false;
+        assert_clean_ends(testbed);
+    }
+}
+
 fn get_error(testbed: &Testbed, side: usize) -> Option<StreamError> {
     testbed.applications[side][0].stream.error()
 }

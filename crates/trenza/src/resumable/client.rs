@@ -248,7 +248,7 @@ impl Client {
         while (timeout(RESET_CLASS_CHECK_INTERVAL, self.wait_until_idle()).await).is_err() {
             let connections = self.0.connections.borrow().clone();
             // An unchanged class is sent too, for the streams that have failed meanwhile.
-            (self.0.reset_class).send_replace(select_reset_class(&connections));
+            (self.0.reset_class).send_replace(connections.select_usable_class());
         }
     }
 
@@ -395,16 +395,6 @@ impl fmt::Debug for Client {
             .field(&self.stats())
             .finish()
     }
-}
-
-/// The class that most of `connections` can send. Their own class wins a tie.
-fn select_reset_class(connections: &Connections) -> Class {
-    let rank_class = |class: &Class| {
-        let usable = (connections.primary.iter().chain(&connections.standby))
-            .filter(|each| !each.is_stalled() && each.rate_estimate(*class) > 0);
-        (usable.count(), *class == connections.class)
-    };
-    (Class::ALL.into_iter().max_by_key(rank_class)).unwrap_or(connections.class)
 }
 
 /// Passes each change of `connections` to `driver`, until their sender is dropped.

@@ -128,6 +128,16 @@ impl Connections {
         }
     }
 
+    /// The class that most of the connections can send. Their own class wins a tie.
+    pub fn select_usable_class(&self) -> Class {
+        let rank_class = |class: &Class| {
+            let usable = (self.primary.iter().chain(&self.standby))
+                .filter(|each| !each.is_stalled() && each.rate_estimate(*class) > 0);
+            (usable.count(), *class == self.class)
+        };
+        (Class::ALL.into_iter().max_by_key(rank_class)).unwrap_or(self.class)
+    }
+
     fn find_worker(&self) -> Option<&Worker> {
         Some(&self.primary.as_ref().or(self.standby.as_ref())?.0.worker)
     }
@@ -233,6 +243,24 @@ impl Pipes<Pipe> for TaskPipes<'_> {
         self.connections
             .find_connection(route)
             .is_some_and(Connection::is_stalled)
+    }
+
+    fn is_route_closed(&mut self, route: RouteId) -> bool {
+        (self.connections.find_connection(route)).is_none_or(|each| each.close_reason().is_some())
+    }
+
+    fn is_class_barred(&mut self) -> bool {
+        self.connections.select_usable_class() != self.connections.class
+    }
+
+    fn set_substitute_class(&mut self, pipe: &Pipe, is_substituted: bool) {
+        let class = match is_substituted {
+            true => self.connections.select_usable_class(),
+            false => self.connections.class,
+        };
+        if let Some((connection, id)) = &pipe.quic_stream {
+            connection.update(|connection, _| connection.set_stream_class(*id, class));
+        }
     }
 }
 

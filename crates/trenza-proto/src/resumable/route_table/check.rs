@@ -122,6 +122,11 @@ impl RouteCheck {
         self.compared_fault.is_some()
     }
 
+    /// Whether the stream compares the route because its gateway acknowledges nothing.
+    pub fn is_route_silent(&self) -> bool {
+        matches!(self.compared_fault, Some((Fault::Silent, _)))
+    }
+
     /// Whether the stream needs an attachment on each route.
     pub fn needs_all_routes(&self, now: Instant) -> bool {
         self.is_comparing() || (self.find_own_loss()).is_some_and(|loss| loss.return_time <= now)
@@ -129,6 +134,11 @@ impl RouteCheck {
 
     pub fn record_input(&self, now: Instant, route: RouteId) {
         self.member.record_input(now, route);
+    }
+
+    /// The peer has answered a probe from `request_time` through `route`.
+    pub fn record_answer(&self, route: RouteId, request_time: Instant) {
+        self.member.record_answer(route, request_time);
     }
 
     /// Whether the route's gateway has reported a long queue in the last seconds.
@@ -195,7 +205,7 @@ impl RouteCheck {
             (self.check_time, self.fault_start) = (now, None);
             self.end_comparison();
         }
-        let is_reported = self.is_watcher() && self.activity.is_reported_silent;
+        let is_reported = self.is_watcher() && self.activity.is_reported_silent();
         if now < self.check_time && !self.is_comparing() && !is_reported {
             return false;
         }
@@ -208,14 +218,14 @@ impl RouteCheck {
             Some(fault) if self.admit_comparison(now, route, fault) => {
                 tracing::debug!(?route, ?fault, "route comparison");
                 self.compared_fault = Some((fault, now));
-                // The gateway's report ends with the next answer, for which an idle route has to be asked.
-                attachment.needs_probe |=
-                    self.activity.is_reported_silent && !attachment.probe.has_request();
             }
             _ => self.end_comparison(),
         }
-        fault.is_none()
-            && self.is_probe_behind_backlog(now, attachment)
+        // The gateway's report ends only with the answer to a later request.
+        attachment.needs_probe |= self.activity.is_reported_silent()
+            && (is_reported || self.is_comparing())
+            && !attachment.probe.has_request();
+        self.is_probe_behind_backlog(now, attachment)
             && !std::mem::replace(&mut attachment.is_request_delayed, true)
     }
 
@@ -362,7 +372,7 @@ impl RouteCheck {
         let has_passed = request.is_none_or(|(offset, hop)| has_passed_hop(hop, offset));
         match self.hop {
             Some(hop) if hop.overdue_duration >= SILENCE_MARGIN => Some(Fault::Silent),
-            _ if is_overdue && has_passed || self.activity.is_reported_silent => {
+            _ if is_overdue && has_passed || self.activity.is_reported_silent() => {
                 Some(Fault::NotRelaying)
             }
             Some(hop) if hop.queue_delay > MAX_QUEUE_DELAY => Some(Fault::Slow),
@@ -370,10 +380,10 @@ impl RouteCheck {
         }
     }
 
-    /// Whether no stream has probed the route in time, because this one's request waits behind its data.
+    /// Whether the request of `attachment` is overdue because it waits behind the stream's data.
     fn is_probe_behind_backlog<P>(&self, now: Instant, attachment: &Attachment<P>) -> bool {
         let request = attachment.probe.get_request_offset().zip(self.hop);
-        now >= self.activity.probe_time + self.get_timeout()
+        now >= attachment.last_request + self.get_timeout()
             && request.is_some_and(|(offset, hop)| {
                 hop.overdue_duration.is_zero()
                     && offset > hop.acknowledged_offset + MIN_BACKLOG_BYTES

@@ -69,8 +69,15 @@ struct Route {
 struct RouteActivity {
     probe_time: Instant,
     input_time: Instant,
-    /// Whether the gateway has reported the peer's silence since `input_time`.
-    is_reported_silent: bool,
+    /// Present from the gateway's report of the peer's silence until a probe from this time or later is
+    /// answered. Other input may come from the gateway's buffer. `NEVER` before the first such probe.
+    silence_probe_time: Option<Instant>,
+}
+
+impl RouteActivity {
+    fn is_reported_silent(&self) -> bool {
+        self.silence_probe_time.is_some()
+    }
 }
 
 /// A route has lost a comparison.
@@ -98,7 +105,7 @@ impl RouteTable {
     /// the others at once.
     pub fn report_silence(&self, route: RouteId) {
         let mut state = self.lock_state();
-        state.find_route(route).activity.is_reported_silent = true;
+        state.find_route(route).activity.silence_probe_time = Some(Instant::NEVER);
         state.wake_watcher();
     }
 
@@ -179,17 +186,21 @@ impl TableMember {
     }
 
     fn record_probe(&self, now: Instant, route: RouteId) {
-        self.table
-            .lock_state()
-            .find_route(route)
-            .activity
-            .probe_time = now;
+        let mut state = self.table.lock_state();
+        let activity = &mut state.find_route(route).activity;
+        activity.probe_time = now;
+        activity.silence_probe_time = activity.silence_probe_time.map(|time| time.min(now));
     }
 
     fn record_input(&self, now: Instant, route: RouteId) {
         let mut state = self.table.lock_state();
+        state.find_route(route).activity.input_time = now;
+    }
+
+    fn record_answer(&self, route: RouteId, request_time: Instant) {
+        let mut state = self.table.lock_state();
         let activity = &mut state.find_route(route).activity;
-        (activity.input_time, activity.is_reported_silent) = (now, false);
+        (activity.silence_probe_time).take_if(|time| *time <= request_time);
     }
 
     /// Returns whether this stream may compare `route` with the others now.

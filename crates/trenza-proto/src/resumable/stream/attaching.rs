@@ -24,7 +24,7 @@ const SUPERSEDED_TIMEOUT: Duration = Duration::from_secs(2);
 /// That time ends this long after the restart, since the process has had it to answer a request.
 const MAX_SUPERSEDED_SILENCE: Duration = Duration::from_secs(6);
 /// A stream fails if relays cannot reach its peer for this long, so that a new one can go elsewhere.
-const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(15);
+pub(super) const UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// That timeout grows up to this one while further gateways are tried.
 const MAX_UNREACHABLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The time for the handshake with the last of them, and for an attachment through it.
@@ -54,7 +54,11 @@ impl<P> Stream<P> {
         self.add_attachment(now, pipes, attachment);
         if self.phase == Phase::Open {
             let result = match attach.kind == self.kind {
-                true => self.receive.skip_to(attach.send_offset),
+                // Without that report, a sole attachment would first repeat what the client has.
+                true => (self.receive.skip_to(attach.send_offset)).and_then(|()| {
+                    let index = self.attachments.len() - 1;
+                    self.handle_report(now, index, attach.received_offset, false, self.send_limit)
+                }),
                 false => Err(StreamError::ProtocolViolation("attachment of another kind")),
             };
             self.reset_on_violation(result);
@@ -99,6 +103,8 @@ impl<P> Stream<P> {
         while let Some((_, route)) = self.find_missing_route().filter(|(time, _)| *time <= now) {
             self.open_attachment(now, pipes, route);
         }
+        self.check_barred_class(now, pipes);
+        self.check_delayed_report(now, pipes);
         if self.router.as_mut().is_some_and(|router| {
             router.update_primary(
                 now,
@@ -159,7 +165,7 @@ impl<P> Stream<P> {
         index: usize,
         error: PipeError,
     ) {
-        let was_established = self.attachments[index].is_established;
+        let dropping_route = self.find_dropping_route(pipes, index);
         self.close_failed_attachment(now, pipes, index, error);
         if let PipeError::StreamReset(code) = error {
             // The peer waits for an answer on another attachment.
@@ -167,6 +173,9 @@ impl<P> Stream<P> {
         }
         if self.router.is_none() && error != PipeError::PeerGone {
             self.last_pipe_failure = Some(now);
+        }
+        if let (Some(route), PipeError::Closed | PipeError::Refused(_)) = (dropping_route, error) {
+            return self.handle_node_drop(now, pipes, route);
         }
         // A relay's error code is ignored while another attachment works.
         if self.is_attached() || self.is_stranded() {
@@ -182,11 +191,6 @@ impl<P> Stream<P> {
             router.search_time = Some(now);
         }
         match error {
-            PipeError::Closed | PipeError::Refused(_)
-                if self.is_peer_distributed() && was_established =>
-            {
-                self.record_loss_of_nodes(now)
-            }
             // The client may have left this relay long ago, and still have used the other until then.
             PipeError::PeerGone if self.last_pipe_failure.is_some() => {
                 self.detached_since = self.last_pipe_failure;
@@ -201,7 +205,7 @@ impl<P> Stream<P> {
     }
 
     /// Client: whether the peer has never answered.
-    fn is_new(&self) -> bool {
+    pub(super) fn is_new(&self) -> bool {
         !self.is_attached() && (self.router.as_ref()).is_some_and(|router| !router.has_reached_peer)
     }
 
@@ -227,16 +231,6 @@ impl<P> Stream<P> {
         }
     }
 
-    /// Fails a distributed stream whose nodes keep dropping it, while neither direction advances.
-    fn record_loss_of_nodes(&mut self, now: Instant) {
-        let sum = self.send.confirmed_position() + self.receive.received_position();
-        let has_advanced = std::mem::replace(&mut self.position_sum_at_loss, sum) != sum;
-        self.unreachable_period.take_if(|_| has_advanced);
-        if self.record_unreachable(now) >= UNREACHABLE_TIMEOUT {
-            self.detach();
-        }
-    }
-
     /// Returns for how long the peer is known to have been unreachable.
     fn record_unreachable(&mut self, now: Instant) -> Duration {
         let start = match self.unreachable_period {
@@ -257,9 +251,7 @@ impl<P> Stream<P> {
             self.detach();
         }
         let is_attached = self.is_attached();
-        // A node of a distributed stream establishes an attachment before its application drops it.
-        let is_reachable = is_attached && !self.is_peer_distributed();
-        self.unreachable_period.take_if(|_| is_reachable);
+        self.unreachable_period.take_if(|_| is_attached);
         self.detached_since = (!is_attached).then(|| self.detached_since.unwrap_or(now));
         let (deadline, error) = match (&self.phase, self.detached_since, self.superseded_time) {
             (Phase::Lingering(end), None, _) => (*end, StreamError::Detached),
@@ -323,6 +315,23 @@ impl<P> Stream<P> {
         }));
         self.send.record_sent(send_offset);
         self.add_attachment(now, pipes, attachment);
+    }
+
+    /// Client: replaces the attachment at `index` by one on the same route, whose data waits for the peer's
+    /// first frames.
+    pub(super) fn replace_attachment(
+        &mut self,
+        now: Instant,
+        pipes: &mut impl Pipes<P>,
+        index: usize,
+    ) -> Option<&mut Attachment<P>> {
+        let route = self.attachments[index].route?;
+        self.close_attachment(now, pipes, index);
+        let new_index = self.attachments.len();
+        self.open_attachment(now, pipes, route);
+        let attachment = self.attachments.get_mut(new_index)?;
+        attachment.awaits_peer = true;
+        Some(attachment)
     }
 
     fn create_attachment(

@@ -16,6 +16,8 @@ const ANSWER_DELAY: Duration = Duration::from_millis(20);
 
 /// While datagrams arrive, a report is sent at least this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(125);
+/// The same for a backlog of bytes.
+const BACKLOG_PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 impl<P> Stream<P> {
     /// Reads every pipe until it blocks. `buffer` is scratch space.
@@ -56,8 +58,7 @@ impl<P> Stream<P> {
             let payload = attachment.decoder.take_payload(&mut input);
             if !payload.is_empty() && self.phase == Phase::Open {
                 let result = self.receive.insert(attachment.receive_offset, payload);
-                attachment.receive_offset += payload.len() as u64;
-                attachment.record_received_data(now);
+                attachment.record_received_data(now, payload.len() as u64);
                 self.schedule_progress_reports(now, index);
                 self.reset_on_violation(result);
             }
@@ -66,7 +67,10 @@ impl<P> Stream<P> {
                     let result = self.handle_frame(now, index, frame);
                     self.reset_on_violation(result);
                 }
-                Ok(None) => return true,
+                Ok(None) => {
+                    self.attachments[index].record_read_end(now);
+                    return true;
+                }
                 Err(_) => {
                     self.reset_on_violation(Err(ProtocolViolation("malformed frame")));
                     return false;
@@ -83,7 +87,13 @@ impl<P> Stream<P> {
     ) -> Result<(), StreamError> {
         let is_client = self.router.is_some();
         let attachment = &mut self.attachments[index];
-        attachment.is_established = true;
+        let is_first = !std::mem::replace(&mut attachment.is_established, true);
+        if (is_first || matches!(frame, Frame::Report { is_answer, .. } if is_answer))
+            && let Some(check) = (self.router.as_ref()).and_then(|router| router.check.as_ref())
+            && let Some(route) = attachment.route
+        {
+            check.record_answer(route, attachment.last_request);
+        }
         if matches!(frame, Frame::Reset(_) | Frame::Close)
             && !std::mem::replace(&mut attachment.has_peer_ended, true)
         {
@@ -105,8 +115,6 @@ impl<P> Stream<P> {
             }
             Frame::Fin => self.receive.insert_fin(attachment.receive_offset)?,
             Frame::ReportRequest => {
-                attachment.received_request_count =
-                    attachment.received_request_count.saturating_add(1);
                 attachment.is_answer_due = true;
                 attachment.report_position = Some(self.receive.received_position());
                 attachment.report_time = attachment.report_time.min(now + ANSWER_DELAY);
@@ -118,6 +126,7 @@ impl<P> Stream<P> {
                 has_fin,
             } => {
                 if is_answer && attachment.probe.has_request() {
+                    attachment.record_answer();
                     self.confirmation_time = self.confirmation_time.max(attachment.last_request);
                     // The client is alive, so the other process only shares its owner's name.
                     (self.superseded_time).take_if(|time| attachment.last_request >= *time);
@@ -143,7 +152,7 @@ impl<P> Stream<P> {
         Ok(())
     }
 
-    fn handle_report(
+    pub(super) fn handle_report(
         &mut self,
         now: Instant,
         index: usize,
@@ -207,18 +216,23 @@ impl<P> Stream<P> {
         Ok(())
     }
 
-    /// Requests wait behind a backlog of datagrams, whose deadline must still see steady progress.
+    /// Requests wait behind a backlog. Its sender's timeouts must still see steady progress, and a new
+    /// attachment repeats all bytes since the last report.
     fn schedule_progress_reports(&mut self, now: Instant, index: usize) {
-        if self.backlog.is_none() {
-            return;
-        }
+        let interval = match self.backlog {
+            Some(_) => PROGRESS_INTERVAL,
+            None if self.attachments[index].has_partial_input_backlog(now) => {
+                BACKLOG_PROGRESS_INTERVAL
+            }
+            None => return,
+        };
         // A report on the attachment at `index` may wait behind this end's own backlog.
         let indices = match self.send.end() - self.send.start() >= INITIAL_WINDOW {
             true => 0..self.attachments.len(),
             false => index..index + 1,
         };
         for attachment in &mut self.attachments[indices] {
-            if now >= attachment.last_sent_report + PROGRESS_INTERVAL {
+            if now >= attachment.last_sent_report + interval {
                 attachment.report_time = now;
             }
         }

@@ -1,10 +1,13 @@
 //! One end of a resumable stream: its state, and the calls of its application.
 
 mod attaching;
+mod barred_class;
 mod confirmation;
+mod delayed_report;
 mod duplicate_backlog;
 mod hedges;
 mod input;
+mod node_drops;
 mod output;
 mod probing;
 mod reopening;
@@ -20,6 +23,7 @@ use bytes::Bytes;
 
 pub use self::confirmation::MAX_ACCEPT_DELAY;
 use self::hedges::Hedge;
+use self::node_drops::DropPeriod;
 use super::attachment::Attachment;
 use super::backlog::Backlog;
 use super::receive_buffer::{DATAGRAM_HEADER_LENGTH, INITIAL_WINDOW, ReceiveBuffer};
@@ -67,8 +71,8 @@ pub struct Stream<P> {
     last_pipe_failure: Option<Instant>,
     /// The first and the latest of the consecutive times at which a relay could not reach the peer.
     unreachable_period: Option<(Instant, Instant)>,
-    /// Client of a distributed stream: the progress of both directions when it last lost every node.
-    position_sum_at_loss: u64,
+    /// Client of a distributed stream: the latest drops by its nodes.
+    drop_period: Option<Box<DropPeriod>>,
     /// Node of a distributed stream: the application has dropped it, and its last report is in flight.
     is_abandoned: bool,
     /// When another process of the client's owner last appeared.
@@ -167,7 +171,7 @@ impl<P> Stream<P> {
             detached_since: Some(now),
             last_pipe_failure: None,
             unreachable_period: None,
-            position_sum_at_loss: 0,
+            drop_period: None,
             is_abandoned: false,
             superseded_time: None,
             discard_time: None,

@@ -78,6 +78,8 @@ impl<P> Stream<P> {
         output_timeout
             .min(lifetime_timeout)
             .min(retry_time)
+            .min(self.compute_report_check_time(now))
+            .min(self.get_class_check_time(now))
             .min(self.compute_hop_check_time(now, pipes))
             .min(move_time.unwrap_or(Instant::NEVER))
             .min(self.discard_time.unwrap_or(Instant::NEVER))
@@ -229,6 +231,9 @@ impl<P> Stream<P> {
             0
         };
         let attachment = &mut self.attachments[index];
+        if attachment.awaits_peer && !attachment.is_established {
+            return 0;
+        }
         if let Some(backlog) = &mut self.backlog {
             backlog.resume(now);
             if attachment.sent_position().max(self.send.start()) < self.send.sent_position() {
@@ -311,6 +316,10 @@ impl<P> Stream<P> {
 
     fn compute_request_time(&self, index: usize) -> Instant {
         let attachment = &self.attachments[index];
+        if attachment.has_substitute_class {
+            // The answer could not arrive, which would look like a fault of the route.
+            return Instant::NEVER;
+        }
         let interval = match self.hedging {
             // The receiver reports unasked only after a quarter of its window, which can be 1 MiB.
             _ if self.backlog.is_none()

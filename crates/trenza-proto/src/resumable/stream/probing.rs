@@ -34,6 +34,8 @@ impl<P> Stream<P> {
             // A stream that is ending sends no probes, so another takes its duties.
             router.check = None;
         }
+        let is_silent = (router.check.as_ref()).is_some_and(RouteCheck::is_route_silent);
+        router.expire_drops(now, is_silent);
         let preferred = router.preferred_route();
         let Some(check) = &mut router.check else {
             return;
@@ -57,6 +59,7 @@ impl<P> Stream<P> {
 
     /// Closing a pipe stops its retransmissions, and the next primary's role moves the peer's direction.
     fn leave_route(&mut self, now: Instant, pipes: &mut impl Pipes<P>, route: RouteId) {
+        (self.router.iter_mut()).for_each(|router| router.expire_drops(now, true));
         while let Some(index) = (self.attachments.iter()).position(|each| each.route == Some(route))
         {
             self.close_attachment(now, pipes, index);

@@ -1,11 +1,9 @@
 //! A second attachment on the primary's route, for reports that would wait behind much data.
 //!
-//! On the primary, a window update waits behind the backlog of the opposite direction, so a slow
-//! uplink would stop the downlink. Both ends send updates on every attachment, and this one has no
-//! data. The standby attachment of a hedged stream has the same effect, if there is a second gateway.
-//!
-//! The answer that confirms a stream after a pause, and the probes of its route, would wait behind a
-//! backlog too.
+//! Invariant: once the primary has had a backlog in either direction, the stream has an attachment without
+//! data. Both ends send window updates and requests on every attachment, so those pass the backlog: the
+//! confirmation after a pause, an application's ping, and the probes of the route. The standby attachment
+//! of a hedged stream has the same effect, if there is a second gateway.
 
 use super::{Phase, Stream};
 use crate::Instant;
@@ -20,7 +18,6 @@ impl<P> Stream<P> {
             && self.kind != StreamKind::Distributed
             && self.phase == Phase::Open
             && (self.needs_report_attachment()
-                || self.is_confirmation_delayed()
                 || self.attachments.iter().any(|each| each.is_request_delayed))
             && let [primary] = &mut self.attachments[..]
             && let Some(route) = primary.route.filter(|_| primary.is_established)
@@ -70,18 +67,6 @@ impl<P> Stream<P> {
     fn may_have_report_attachment(&self) -> bool {
         self.hedging != Hedging::Permanent
             && (self.router.as_ref()).is_some_and(|router| !router.has_standby_attachment())
-    }
-
-    /// Whether either end may be waiting, after its pause, for an answer that follows a backlog.
-    fn is_confirmation_delayed(&self) -> bool {
-        let (send, receive) = (&self.send, &self.receive);
-        let is_client_waiting = self.confirmation_time < self.required_confirmation_time
-            && receive.received_offset() >= INITIAL_WINDOW / 4
-            && !receive.has_fin();
-        let is_peer_waiting = send.end() - send.start() >= INITIAL_WINDOW
-            && (self.attachments.iter())
-                .any(|each| each.is_answer_due && each.received_request_count > 1);
-        is_client_waiting || is_peer_waiting
     }
 
     /// Whether both directions are open and need window updates, and one may have a backlog.
