@@ -10,7 +10,10 @@ unasked reports came once in a quarter of the window. The relay took 3 s without
 
 **Fix.** One rule replaces the cases for pauses: a backlog in either direction opens the attachment for reports. The client recognizes the peer's backlog by an answer that is late while data
 keeps arriving, or by reads that keep ending within a frame for an RTT and 200 ms. The second sign needs no request, and also works where many streams leave long gaps between each one's packets.
-Any receiver that sees it also reports every 250 ms. The wire format is unchanged.
+Any receiver that sees it also reports every 8 kB, at most once in 250 ms. The wire format is unchanged.
+
+A first version reported every 250 ms, however little had arrived. In a downlink's outage, each probe of the vehicle then added a report to the direction that had failed.
+`feed_backlog_through_both_gateways` stalled on 9 of 160 seeds instead of 6. With the threshold, the same 6 stall as before.
 
 **Cost.** A download that lasts longer than about 0.3 s takes a second QUIC stream, and four reports a second. Idle streams send nothing more.
 

@@ -83,6 +83,8 @@ pub(super) struct Attachment<P> {
     pub last_sent_report: Instant,
     /// The offset in the pipe at which that report ends.
     report_end_offset: u64,
+    /// The payload that has arrived since that report.
+    pub unreported_length: u64,
     /// Frames that the pipe has not accepted yet.
     output: Vec<u8>,
     /// The bytes that the pipe has accepted.
@@ -145,6 +147,7 @@ impl<P> Attachment<P> {
             outflow_start: Instant::ZERO,
             last_sent_report: Instant::ZERO,
             report_end_offset: 0,
+            unreported_length: 0,
             output: Vec::new(),
             written_length: 0,
             _count: AttachmentCount(Arc::clone(counters)),
@@ -209,7 +212,7 @@ impl<P> Attachment<P> {
                 has_fin: position > buffer.received_offset(),
             });
             (self.report_time, self.last_sent_report) = (Instant::NEVER, now);
-            self.report_end_offset = self.get_queued_offset();
+            (self.report_end_offset, self.unreported_length) = (self.get_queued_offset(), 0);
         }
     }
 
@@ -360,6 +363,7 @@ impl<P> Attachment<P> {
     pub fn record_received_data(&mut self, now: Instant, length: u64) {
         self.receive_offset += length;
         self.length_since_request += length;
+        self.unreported_length += length;
         if now - self.last_received_data > MAX_FLOW_GAP {
             self.flow_start = now;
         }

@@ -18,6 +18,9 @@ const ANSWER_DELAY: Duration = Duration::from_millis(20);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(125);
 /// The same for a backlog of bytes.
 const BACKLOG_PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// What 256 kbit/s carry in that time. Fewer bytes may be the probes of a sender that gets no
+/// acknowledgments, and reports would only pile up in the direction that has failed.
+const MIN_PROGRESS_BYTES: u64 = 8000;
 
 impl<P> Stream<P> {
     /// Reads every pipe until it blocks. `buffer` is scratch space.
@@ -219,9 +222,11 @@ impl<P> Stream<P> {
     /// Requests wait behind a backlog. Its sender's timeouts must still see steady progress, and a new
     /// attachment repeats all bytes since the last report.
     fn schedule_progress_reports(&mut self, now: Instant, index: usize) {
+        let attachment = &self.attachments[index];
+        let has_advanced = attachment.unreported_length >= MIN_PROGRESS_BYTES;
         let interval = match self.backlog {
             Some(_) => PROGRESS_INTERVAL,
-            None if self.attachments[index].has_partial_input_backlog(now) => {
+            None if has_advanced && attachment.has_partial_input_backlog(now) => {
                 BACKLOG_PROGRESS_INTERVAL
             }
             None => return,
