@@ -127,7 +127,7 @@ pub(super) async fn send_lists(
     }
 }
 
-/// Fails at once if `source` is `None`, or if the connector is of release 0.4 or earlier.
+/// Fails at once if `source` is `None`.
 pub async fn send_lists_to_connector(
     source: ListSource,
     connection: &Connection,
