@@ -7,9 +7,9 @@ from entries import create_check, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("tunnel.check_tunnel_feed_after_upgrade_in_outage", "the upgrade discards the queued segments"),
+    create_check("tunnel.check_tunnel_feed_after_upgrade_in_outage", "the feeds wait for TCP's next retransmission"),
+    create_check("tunnel.check_tunnel_segment_after_long_outage", "an expiry discards all segments of over 75 s"),
     create_check("tunnel.check_tunnel_datagrams_at_upgrade", "the upgrade resets the tunnel's streams"),
-    create_check("tunnel.check_tunnel_downlink_after_agent_crash", "flows stay bound to the dead process's streams"),
     create_check("tunnel.check_tunnel_requests_opened_in_outage", "the queued SYN lengthens TCP's retransmission timeout"),
     create_check("tunnel.check_tunnel_feed_at_partition_after_crash", "the search begins in the standby's site"),
     create_check("tunnel.check_tunnel_connector_behind_one_gateway", "the session request waits at the primary"),

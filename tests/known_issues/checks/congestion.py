@@ -21,10 +21,10 @@ def set_link_costs(agent: Daemon, costs: list[int]) -> None:
 
 
 def check_feed_beside_download_on_slow_uplink(has_trigger: bool) -> None:
-    """A feed of 80 kbit/s stays within the bound on 256 kbit/s up, while `bulk` downloads at 50 Mbit/s."""
-    testbed = Testbed([FEED, ARCHIVE], relay_class=Emulator)
+    """A feed of 80 kbit/s stays within the bound on 192 kbit/s up, while `bulk` downloads at 50 Mbit/s."""
+    testbed = Testbed([FEED, ARCHIVE], gateway_count=2, relay_class=Emulator)
     link = EmulatedLink(
-        60, 50_000, loss_probability=0.01, parameters={"uplink_kbit_s": 256}
+        60, 50_000, loss_probability=0.01, parameters={"uplink_kbit_s": 192}
     )
     testbed.relay.start_processes([testbed.create_agent([link])])
     feed = Flow(*testbed.open_connection(FEED), interval_s=0.02)

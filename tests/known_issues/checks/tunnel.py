@@ -40,7 +40,7 @@ def start_vehicle(*links: Link) -> tuple[TunnelTestbed, Daemon]:
 
 
 def start_downlink_feed(agent: Daemon) -> Flow:
-    return Flow(*reversed(require_tunnel_connection(agent)), interval_s=0.1)
+    return Flow(*reversed(require_tunnel_connection(agent)), interval_s=0.2)
 
 
 def mark_packets(gateway: Daemon, connector: Daemon) -> None:
@@ -58,19 +58,41 @@ def drop_marked_packets(connectors: list[Daemon]) -> None:
 
 
 def check_tunnel_feed_after_upgrade_in_outage(has_trigger: bool) -> None:
-    """Feeds resume within the bound after an outage of 30 s, in which their connector was upgraded."""
+    """Feeds resume within the bound after an outage of 16 s, in which their connector was upgraded."""
     link = Link(30)
     testbed, agent = start_vehicle(link)
-    # A feed whose acknowledgment is in flight as the outage begins resumes at once.
-    feeds = [start_downlink_feed(agent) for _ in range(4)]
+    # A feed whose acknowledgment is in flight as the outage begins resumes at once, so their phases differ.
+    feeds = []
+    for _ in range(4):
+        feeds.append(start_downlink_feed(agent))
+        time.sleep(0.25)
     time.sleep(3)
     link.is_blocked = True
     time.sleep(2)
     if has_trigger:
         testbed.connectors[0].process.send_signal(signal.SIGUSR2)
-    time.sleep(28)
+    time.sleep(14)
     link.is_blocked = False
     assert_delivery(feeds, link.compute_bound(), 15)
+
+
+def check_tunnel_segment_after_long_outage(has_trigger: bool) -> None:
+    """A segment from the backend waits 90 s for coverage, also if an earlier one expires at the documented 100 s."""
+    link = Link(30)
+    _, agent = start_vehicle(link)
+    # TCP reaches such a retransmission timeout by itself after 2 minutes of an outage.
+    run_shell("ip route replace 10.64.0.0/16 via 10.20.0.1 rto_min 120s")
+    flow = Flow(*reversed(require_tunnel_connection(agent)))
+    time.sleep(1)
+    link.is_blocked = True
+    flow.send_message()
+    age_s = 90 if has_trigger else 60
+    time.sleep(104 - age_s)
+    # Its acknowledgment makes TCP repeat the first segment.
+    flow.send_message()
+    time.sleep(age_s)
+    link.is_blocked = False
+    assert_delivery([flow], link.compute_bound(), 4)
 
 
 def check_tunnel_datagrams_at_upgrade(has_trigger: bool) -> None:
@@ -92,24 +114,6 @@ def check_tunnel_datagrams_at_upgrade(has_trigger: bool) -> None:
         start_thread(upgrade_connector)
     loss_percent = measure_loss_percent([counter], 12)
     assert loss_percent == 0, f"{loss_percent:.1f}% of the datagrams were lost"
-
-
-def check_tunnel_downlink_after_agent_crash(has_trigger: bool) -> None:
-    """A feed from the backend resumes within the bound once a crashed agent's successor carries packets."""
-    link = Link(30)
-    _, agent = start_vehicle(link)
-    counter = DatagramCounter(
-        *reversed(create_udp_pair(agent, REALTIME_PORT)), 0.05, 100
-    )
-    require_condition(lambda: counter.received_indexes, "datagram from the backend")
-    time.sleep(3)
-    agent.stop_process(signal.SIGKILL if has_trigger else signal.SIGTERM)
-    agent.start_process()
-    require_tunnel_connection(agent)
-    start_time, start_count = time.monotonic(), len(counter.received_indexes)
-    wait_until(lambda: len(counter.received_indexes) > start_count, 20)
-    stall_s = time.monotonic() - start_time
-    assert stall_s <= link.compute_bound(), f"the feed waited {stall_s:.1f} s"
 
 
 def check_tunnel_requests_opened_in_outage(has_trigger: bool) -> None:
