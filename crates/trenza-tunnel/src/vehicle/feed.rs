@@ -50,6 +50,8 @@ struct FlowState {
     zero_window_time: Option<Instant>,
     /// When the vehicle last sent payload, unless the backend has since answered with some, or either has closed.
     input_time: Option<Instant>,
+    /// The backend has opened it, and so may end it in any way.
+    is_accepted: bool,
 }
 
 impl FlowState {
@@ -66,11 +68,15 @@ impl FlowState {
     }
 
     fn record_segment(&mut self, now: Instant, packet: &Packet, tcp: Tcp) {
+        self.is_accepted |= tcp.is_syn && !tcp.is_opening;
         let (start, count) = packet.get_sequence();
         let end = start.wrapping_add(count);
         let known_end =
             (self.unacknowledged.back().map(|(end, _)| *end)).or(self.acknowledged_sequence);
-        if count == 0 || known_end.is_some_and(|known| end.wrapping_sub(known).cast_signed() <= 0) {
+        if count == 0
+            || tcp.is_syn && !tcp.is_opening
+            || known_end.is_some_and(|known| end.wrapping_sub(known).cast_signed() <= 0)
+        {
             return;
         }
         self.input_time = Some(now).filter(|_| !tcp.is_syn && !tcp.is_fin);
@@ -132,6 +138,7 @@ impl Feed {
             acknowledged_sequence: None,
             zero_window_time: None,
             input_time: None,
+            is_accepted: false,
         });
         state.send_time = now;
         if let Some(tcp) = tcp {
@@ -172,14 +179,17 @@ impl Feed {
                     .input_time
                     .is_some_and(|time| now - time < INPUT_TIMEOUT);
                 let wait_time = state.get_wait_time();
-                if has_input || is_first_answer && wait_time.is_some() {
+                if !state.is_accepted && (has_input || is_first_answer && wait_time.is_some()) {
                     self.record_refusal(now, &flow, wait_time);
                 }
                 self.flows.remove(&flow);
                 return;
             }
             Some(tcp) => state.record_answer(now, packet, tcp),
-            None => {}
+            None => {
+                self.refusals.remove(&get_service(&flow));
+                return;
+            }
         }
         if is_first_answer {
             let service = get_service(&flow);

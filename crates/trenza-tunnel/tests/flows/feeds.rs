@@ -103,3 +103,17 @@ fn a_udp_feed_is_late_while_icmp_errors_answer_it() {
         }
     }
 }
+
+#[test]
+fn the_backend_may_reset_or_abandon_a_connection_that_it_has_opened() {
+    let (testbed, ends) = (
+        &mut Testbed::new(),
+        list_hosts()[0].uplink(LISTED_PORT, FEED_PORT),
+    );
+    testbed.send_downlink(&ends.reverse().build_syn());
+    testbed.send_uplink(&finish_tcp(ends.start_tcp(0).syn().ack(1), &[]));
+    assert_eq!(observe_feed(testbed, 3), (None, 0));
+    testbed.send_uplink(&ends.build_segment(1, b"answer"));
+    testbed.send_downlink(&ends.reverse().build_reset(1));
+    assert_eq!(observe_feed(testbed, 3), (None, 0));
+}
