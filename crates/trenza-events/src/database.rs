@@ -2,12 +2,15 @@
 //!
 //! Invariant: each write is one transaction that leaves the file within its limits.
 
-use std::path::PathBuf;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use rusqlite::types::Type;
-use rusqlite::{Connection, ErrorCode, Row, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, Row, params};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
+use trenza_linux::trusted_path::{OFlags, open_path};
 use trenza_wire::status::{Event, EventKind, EventNotes, LogCursor};
 
 use crate::buffer::Buffer;
@@ -96,6 +99,9 @@ pub enum DatabaseError {
     /// An error of SQLite.
     #[error(transparent)]
     Sqlite(#[from] rusqlite::Error),
+    /// The path cannot be opened, or has a link that root must not follow.
+    #[error(transparent)]
+    Path(#[from] io::Error),
     /// The file is of a later release.
     #[error("format version {0}, expected {SCHEMA_VERSION}")]
     Version(i64),
@@ -128,6 +134,18 @@ struct Content {
     kind: EventKind,
     #[serde(flatten)]
     notes: EventNotes,
+}
+
+/// Creates the file, and returns its path without links. SQLite itself would follow any user's links.
+/// No connection may be open, because closing a descriptor releases the process's POSIX locks.
+fn resolve_links(path: &Path) -> io::Result<PathBuf> {
+    let opened = open_path(path, OFlags::RDONLY | OFlags::CREATE | OFlags::NONBLOCK)?.metadata()?;
+    let real_path = path.canonicalize()?;
+    let resolved = real_path.symlink_metadata()?;
+    match (opened.dev(), opened.ino()) == (resolved.dev(), resolved.ino()) {
+        true => Ok(real_path),
+        false => Err(io::Error::other("the path has changed while it was opened")),
+    }
 }
 
 pub struct Database {
@@ -168,7 +186,8 @@ impl Database {
     }
 
     fn open_connection(&self) -> Result<Connection> {
-        let connection = Connection::open(&self.path)?;
+        let flags = OpenFlags::default() | OpenFlags::SQLITE_OPEN_NOFOLLOW;
+        let connection = Connection::open_with_flags(resolve_links(&self.path)?, flags)?;
         connection.pragma_update(None, "page_size", PAGE_SIZE)?;
         connection.pragma_update(None, "max_page_count", self.max_page_count)?;
         connection.pragma_update(None, "temp_store", "memory")?;

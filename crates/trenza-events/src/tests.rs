@@ -417,3 +417,22 @@ fn a_stall_names_the_links_that_had_failed_or_were_weak() {
     ];
     assert_eq!(describe_stalls(events), expected);
 }
+
+#[tokio::test]
+#[ignore = "needs root"]
+async fn root_follows_no_link_of_another_user_to_the_file() {
+    for (owner, is_followed) in [(0, true), (1000, false)] {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, target] = ["events.db", "target"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink(&target, &path).unwrap();
+        std::os::unix::fs::lchown(&path, Some(owner), None).unwrap();
+        let history = open_history(&path, 1 << 20);
+        history.append_event("a", create_stall(1, 2, StallCause::NoLink, true), None);
+        history.flush().await;
+        let list = history.list_events("a").await;
+        assert_eq!(list.events.len(), 1);
+        assert_eq!(target.exists(), is_followed);
+        let is_refused = (list.store_error).map(|error| error.contains("does not follow"));
+        assert_eq!(is_refused, (!is_followed).then_some(true));
+    }
+}
