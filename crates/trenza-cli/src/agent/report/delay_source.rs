@@ -35,6 +35,8 @@ pub struct DelaySample {
     pub transport_age: Duration,
     /// The unloaded RTT of the best working link.
     pub rtt: Duration,
+    /// See [`find_route_rtt`].
+    pub route_rtt: Option<Duration>,
     pub is_late: bool,
     pub is_connected: bool,
     /// Whether a link that may carry the feed works, and is not weak.
@@ -45,21 +47,22 @@ pub struct DelaySample {
 pub struct DelayClassifier {
     /// The first of the successive samples with prompt links.
     prompt_time: Option<Instant>,
-    /// It stays set while the feed is late and a link is good, because backpressure later holds the
+    /// It stays set while the feed is late and a good link answers promptly, because backpressure later holds the
     /// bytes on the vehicle.
     is_late_in_backend: bool,
 }
 
 impl DelayClassifier {
     pub fn classify_sample(&mut self, sample: &DelaySample) -> DelaySource {
-        let is_prompt =
-            sample.is_connected && sample.transport_age <= MAX_PROMPT_AGE + 2 * sample.rtt;
+        let max_age = MAX_PROMPT_AGE + 2 * sample.rtt;
+        let has_prompt_route = sample.route_rtt.is_some_and(|rtt| rtt <= max_age);
+        let is_prompt = sample.is_connected && has_prompt_route && sample.transport_age <= max_age;
         self.prompt_time = is_prompt.then(|| self.prompt_time.unwrap_or(sample.time));
         let excludes_links = (self.prompt_time)
             .is_some_and(|time| sample.time - time >= MIN_PROMPT_DURATION + 2 * sample.rtt);
         let is_in_transport = sample.transport_age >= sample.feed_age / 2;
         let is_in_backend = (excludes_links && !is_in_transport)
-            || (self.is_late_in_backend && sample.has_good_link);
+            || (self.is_late_in_backend && sample.has_good_link && has_prompt_route);
         self.is_late_in_backend = sample.is_late && is_in_backend;
         if is_in_backend {
             DelaySource::Backend
@@ -87,6 +90,26 @@ pub fn has_good_link(links: &[VehicleLinkStatus]) -> bool {
     list_feed_links(links).any(|(_, link)| is_good_link(link))
 }
 
+/// The routes to any gateway on which no answer is overdue, and that may carry the feed, with their links.
+fn list_answering_routes<'a>(
+    links: &'a [VehicleLinkStatus],
+    link_stats: &'a [LinkStats],
+) -> impl Iterator<Item = (&'a LinkStats, &'a VehicleLinkStatus)> + Clone {
+    let routes = (link_stats.iter())
+        .filter(|stats| stats.path_count > 0 && stats.health == LinkHealth::Healthy);
+    routes.filter_map(|stats| {
+        let index = usize::from(stats.route.interface.0);
+        let (_, link) = list_feed_links(links).find(|(other, _)| *other == index)?;
+        Some((stats, link))
+    })
+}
+
+/// The least smoothed RTT of the answering routes to a gateway in use.
+pub fn find_route_rtt(links: &[VehicleLinkStatus], link_stats: &[LinkStats]) -> Option<Duration> {
+    let routes = list_answering_routes(links, link_stats).filter(|(stats, _)| !stats.standby);
+    routes.map(|(stats, _)| stats.rtt).min()
+}
+
 /// What would explain a delay of the feed in `report`. `refusal` is why it has no connection.
 pub fn find_cause(
     report: &VehicleReport,
@@ -95,13 +118,7 @@ pub fn find_cause(
     refusal: Option<String>,
 ) -> Cause {
     let (feed, links) = (&report.feed, list_feed_links(&report.links));
-    let find_link = |stats: &LinkStats| {
-        let index = usize::from(stats.route.interface.0);
-        (links.clone()).find_map(|(other, link)| (other == index).then_some(link))
-    };
-    let routes = link_stats.iter().filter(|stats| stats.path_count > 0);
-    let answering_routes = (routes.clone())
-        .filter(|stats| stats.health == LinkHealth::Healthy && find_link(stats).is_some());
+    let answering_routes = list_answering_routes(&report.links, link_stats);
     let has_interface = links.clone().any(|(_, link)| link.state != LinkState::Down);
     if refusal.is_some() && has_interface {
         return (StallCause::Connection, refusal);
@@ -122,19 +139,20 @@ pub fn find_cause(
         }
     };
     // The gateway that answers need not be the standby: it may carry another class, such as uploads.
-    let silent_routes = routes.filter(|stats| {
+    let silent_routes = link_stats.iter().filter(|stats| {
         let mut others = answering_routes.clone();
-        !stats.standby && others.all(|other| other.route.remote != stats.route.remote)
+        stats.path_count > 0
+            && !stats.standby
+            && others.all(|(other, _)| other.route.remote != stats.route.remote)
     });
     // A weak link passes the probes of an idle route, and loses the packets of one in use.
-    let is_witness = |stats: &LinkStats, silence_time| {
-        stats.last_received > silence_time + MIN_ANSWER_LEAD
+    let silence_time = silent_routes.map(|stats| stats.last_received).max();
+    let has_silent_gateway = answering_routes.clone().any(|(stats, link)| {
+        silence_time.is_some_and(|time| stats.last_received > time + MIN_ANSWER_LEAD)
             && stats.loss_rate < MAX_LOSS_RATE
-            && find_link(stats).is_some_and(is_good_link)
-    };
-    let has_silent_gateway = (silent_routes.map(|stats| stats.last_received).max())
-        .is_some_and(|time| (answering_routes.clone()).any(|stats| is_witness(stats, time)));
-    if answering_routes.clone().all(|stats| stats.standby) {
+            && is_good_link(link)
+    });
+    if answering_routes.clone().all(|(stats, _)| stats.standby) {
         return match has_silent_gateway {
             true => (StallCause::Gateway, Some("only the standby answers".into())),
             false if has_good_link(&report.links) => (StallCause::Unknown, None),
@@ -164,8 +182,12 @@ mod tests {
 
     use super::*;
 
-    /// Classifies 20 s of a growing delay. `get_transport_ms` maps the feed's age to the transport's.
-    fn classify_delay(mut get_transport_ms: impl FnMut(u64) -> u64) -> Vec<DelaySource> {
+    /// Classifies 20 s of a growing delay. `get_transport_ms` maps the feed's age to the transport's, and
+    /// a route answers until that age is `answering_ms`.
+    fn classify_delay(
+        answering_ms: u64,
+        mut get_transport_ms: impl FnMut(u64) -> u64,
+    ) -> Vec<DelaySource> {
         let (start, mut classifier) = (Instant::now(), DelayClassifier::default());
         let sources = (0..100u64).map(|index| {
             let age_ms = 250 * index.saturating_sub(20);
@@ -174,6 +196,7 @@ mod tests {
                 feed_age: Duration::from_millis(age_ms),
                 transport_age: Duration::from_millis(get_transport_ms(age_ms)),
                 rtt: Duration::from_millis(50),
+                route_rtt: (age_ms <= answering_ms).then_some(Duration::from_millis(50)),
                 is_late: age_ms > 1150,
                 is_connected: true,
                 has_good_link: true,
@@ -186,7 +209,7 @@ mod tests {
     fn a_stream_that_moves_behind_a_queue_is_never_late_in_the_backend() {
         for seed in 0..200 {
             let (mut rng, mut write_ms) = (rand::rngs::StdRng::seed_from_u64(seed), 0);
-            let sources = classify_delay(|age_ms| {
+            let sources = classify_delay(u64::MAX, |age_ms| {
                 if age_ms - write_ms > 1000 && rng.random_bool(0.3) {
                     write_ms = age_ms;
                 }
@@ -198,7 +221,13 @@ mod tests {
 
     #[test]
     fn backpressure_does_not_move_the_cause_to_the_links() {
-        let sources = classify_delay(|age_ms| age_ms.saturating_sub(3000));
+        let sources = classify_delay(u64::MAX, |age_ms| age_ms.saturating_sub(3000));
         assert!(sources.iter().all(|each| *each == DelaySource::Backend));
+    }
+
+    #[test]
+    fn an_overdue_route_ends_the_blame_of_the_backend() {
+        let sources = classify_delay(1250, |age_ms| age_ms % 500);
+        assert!(!sources[1..].contains(&DelaySource::Backend));
     }
 }

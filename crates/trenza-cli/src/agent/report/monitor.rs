@@ -11,7 +11,9 @@ use trenza_wire::status::{
     VehicleReport,
 };
 
-use super::delay_source::{DelayClassifier, DelaySample, DelaySource, find_cause, has_good_link};
+use super::delay_source::{
+    DelayClassifier, DelaySample, DelaySource, find_cause, find_route_rtt, has_good_link,
+};
 use super::drop_meter::{DatagramCounts, DropMeter};
 use super::events::FeedMeasurement;
 use super::feed_history::FeedHistory;
@@ -162,6 +164,7 @@ impl Monitor {
             feed_age: age,
             transport_age: transport.age,
             rtt: rtt.unwrap_or_default(),
+            route_rtt: find_route_rtt(&links, &link_stats),
             is_late: feed.late,
             is_connected: (feeds.iter()).any(|feed| feed.age == age && feed.is_connected),
             has_good_link: has_good_link(&links),

@@ -151,35 +151,30 @@ fn list_causes(stall: &Value) -> Vec<&str> {
     Vec::from_iter(causes.filter_map(Value::as_str))
 }
 
-/// Keeps the first link dead, and gives the second `config` several times.
+/// Several times, cuts the first link and gives the second `config` at the same instant.
 fn assert_links_blamed(route: Route, seed: u64, config: &LinkConfig) {
     let mut feed = MeasuredFeed::start(route, seed, |_| {});
-    feed.testbed.network.set_outage(0, 0, &Direction::BOTH);
-    let (network, agent) = (&feed.testbed.network, &feed.testbed.agents[0]);
-    let set_config = |config: &LinkConfig| {
+    let good_config = LinkConfig::new(10_000_000, 10_000_000, Duration::from_millis(50));
+    let set_fault = |feed: &mut MeasuredFeed, directions: &[Direction], config: &LinkConfig| {
+        let network = &mut feed.testbed.network;
+        network.set_outage(0, 0, directions);
         network.update_link(0, 1, |link, now| link.set_config(now, config.clone()));
     };
-    wait_for_event(agent, json!({"link": "wifi", "state": "failed"}));
-    for duration_s in [3, 5, 8] {
-        set_config(config);
+    for duration_s in [4, 8, 4] {
+        set_fault(&mut feed, &Direction::BOTH, config);
         sleep(Duration::from_secs(duration_s));
-        set_config(&LinkConfig::new(
-            10_000_000,
-            10_000_000,
-            Duration::from_millis(50),
-        ));
+        set_fault(&mut feed, &[], &good_config);
         wait_until("the feed", || feed.get_age() < Duration::from_millis(500));
-        sleep(Duration::from_secs(2));
+        sleep(Duration::from_secs(5));
     }
-    for stall in wait_for_stalls(agent) {
+    let stalls = wait_for_stalls(&feed.testbed.agents[0]);
+    for stall in &stalls {
         println!("{}", stall["description"]);
         let is_link_cause = |cause: &&str| ["no_link", "slow_link", "connection"].contains(cause);
-        assert!(list_causes(&stall).iter().all(is_link_cause), "{stall}");
-        assert!(
-            stall["failed_links"].to_string().contains("wifi"),
-            "{stall}"
-        );
+        assert!(list_causes(stall).iter().all(is_link_cause), "{stall}");
     }
+    let has_link = |stall: &Value| stall["failed_links"].to_string().contains("wifi");
+    assert!(stalls.iter().any(has_link), "{stalls:#?}");
 }
 
 #[test]

@@ -162,11 +162,11 @@ impl StallTracker {
             let causes = (self.causes.iter()).filter(|((cause, _), ..)| kinds.contains(cause));
             causes.map(|(_, duration_ms, _)| duration_ms).sum()
         };
-        // Links that fail for longer than a gateway seems to also explain that gateway's silence.
-        let excludes_gateway = sum_durations(&[StallCause::NoLink, StallCause::SlowLink])
-            > sum_durations(&[StallCause::Gateway]).max(MIN_CAUSE_DURATION_MS);
-        let causes = (self.causes.iter())
-            .filter(|((cause, _), ..)| !(excludes_gateway && *cause == StallCause::Gateway));
+        let is_explained = |cause: StallCause| {
+            sum_durations(list_imitating_causes(cause))
+                > sum_durations(&[cause]).max(MIN_CAUSE_DURATION_MS)
+        };
+        let causes = (self.causes.iter()).filter(|((cause, _), ..)| !is_explained(*cause));
         let longest_ms = causes.clone().map(|(_, duration_ms, _)| *duration_ms).max();
         let min_duration_ms = longest_ms.unwrap_or(0).min(MIN_CAUSE_DURATION_MS);
         let causes = causes.filter(|(_, duration_ms, _)| *duration_ms >= min_duration_ms);
@@ -175,6 +175,20 @@ impl StallTracker {
         (stall.cause, stall.detail) = causes.next().unwrap_or_default();
         stall.later_causes = causes.map(|(cause, _)| cause).collect();
         stall.duration_ms = end_ms.abs_diff(update.start_ms);
+    }
+}
+
+/// The faults that at times measure like `cause`. If they last longer, they explain those samples too.
+fn list_imitating_causes(cause: StallCause) -> &'static [StallCause] {
+    match cause {
+        StallCause::Gateway => &[StallCause::NoLink, StallCause::SlowLink],
+        // A stream's moves hide a slow link, and the last notice of a service's delay outlasts its state.
+        StallCause::Connector => &[
+            StallCause::NoLink,
+            StallCause::SlowLink,
+            StallCause::Service,
+        ],
+        _ => &[],
     }
 }
 
@@ -266,6 +280,35 @@ mod tests {
                 expected.extend((length_ms > 1800).then_some((start_ms, length_ms, cause)));
             }
             assert_eq!(ended, expected, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_longer_fault_explains_the_samples_that_it_imitates() {
+        use StallCause::{Connector, Gateway, NoLink, Service, SlowLink};
+        for (samples, expected) in [
+            (vec![(Gateway, 2000), (SlowLink, 5000)], vec![SlowLink]),
+            (vec![(Gateway, 9000), (NoLink, 5000)], vec![Gateway, NoLink]),
+            (vec![(Service, 8000), (Connector, 2500)], vec![Service]),
+            (
+                vec![(Connector, 9000), (Service, 2000)],
+                vec![Connector, Service],
+            ),
+        ] {
+            let mut tracker = StallTracker::default();
+            for (cause, duration_ms) in samples {
+                tracker.add_cause((cause, None), duration_ms, 0);
+            }
+            let mut update = StallUpdate {
+                id: 0,
+                start_ms: 0,
+                stall: StallEvent::default(),
+            };
+            tracker.describe_stall(&mut update, 0);
+            assert_eq!(
+                [vec![update.stall.cause], update.stall.later_causes].concat(),
+                expected
+            );
         }
     }
 }
