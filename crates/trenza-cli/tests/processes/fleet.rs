@@ -8,6 +8,7 @@ mod degradation;
 mod event_clocks;
 mod events;
 mod failed_services;
+mod fault_table;
 mod health_checks;
 mod idle_feeds;
 mod machine_pauses;
