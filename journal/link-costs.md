@@ -34,5 +34,5 @@ over UDP and TCP, RTTs of 20, 50 and 200 ms, and two links (`measure_other_rates
 | 20 to 2 Mbit/s | 100% | 47 to 320 ms |
 | 6 to 0.3 Mbit/s | 0 to 40% | 2 to 9 s |
 
-At 0.3 Mbit/s the encoder stays at its floor. The floor and the feed probably leave too little to drain the backlog; that was not examined.
+At 0.3 Mbit/s the encoder stays at its floor. The floor and the feed leave too little to drain the backlog (limits-of-the-status.md).
 After a return to 6 Mbit/s, the model encoder passes 2 Mbit/s within 4 s in every case. With two links it mostly stays near 2.4 of its 3 Mbit/s.
