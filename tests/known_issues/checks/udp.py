@@ -10,7 +10,15 @@ from pathlib import Path
 
 from checks.uploads import mount_disk
 from flows import bind_udp_socket, wait_until
-from testbed import Daemon, Service, SetupError, Testbed, require_condition, run_shell
+from testbed import (
+    Daemon,
+    Service,
+    SetupError,
+    Testbed,
+    format_toml,
+    require_condition,
+    run_shell,
+)
 
 SERVICE = Service(7000, protocol="udp")
 Address = tuple[str, int]
@@ -244,6 +252,25 @@ def check_udp_share_of_busy_vehicle(has_trigger: bool) -> None:
         assert "its share of 24 ports" in list_warnings(gateway)
         pool.stop_vehicle(0)
     assert len(pool.open_flows(1, 0, 10)) == 10
+
+
+def check_udp_refusal_count_after_reload(has_trigger: bool) -> None:
+    """A service's count of refused flows does not fall when a reload changes the service."""
+    pool = SmallPool(64)
+    gateway = pool.gateways[0]
+    gateway.start_process()
+    pool.open_flows(0, 0, 64)
+    pool.stop_vehicle(0)
+
+    def get_count() -> int:
+        return gateway.get_status()["services"][0]["udp"]["refused_flow_count"]
+
+    previous_count = require_condition(get_count, "refused flow")
+    if has_trigger:
+        gateway.config["services"][0]["source_addresses"].append("127.0.0.2")
+    Path(f"{gateway.name}.toml").write_text(format_toml(gateway.config))
+    gateway.process.send_signal(signal.SIGHUP)
+    assert not wait_until(lambda: get_count() < previous_count, 3), "the count fell"
 
 
 def check_udp_reply_from_another_port(has_trigger: bool) -> None:
