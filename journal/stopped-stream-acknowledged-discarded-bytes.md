@@ -1,13 +1,14 @@
-# `acknowledged` succeeded for bytes that arrived after a stop
+# `acknowledged` succeeds for bytes that arrived after a stop
 
 **Found by** an independent check of the library, by a model, from the source.
 
-**How it showed.** A receiver that had stopped a stream acknowledged the packets that it discarded. If its STOP_SENDING was lost, the sender's acknowledged offset passed those bytes.
+**How it shows.** A receiver that has stopped a stream acknowledges the packets that it discards. If its STOP_SENDING is lost, the sender's acknowledged offset passes those bytes.
 
-**Cause.** Only the packets that could complete the stream were left unacknowledged.
+**Cause.** Only the packets that could complete the stream are left unacknowledged.
 
-**Fix.** So is the one with the first discarded byte, until the peer has acknowledged the request. The acknowledged offset is a prefix, so that gap stops it. Refusing all of the stream's packets would look like the loss of a whole window.
+**Tried.** Leaving the packet with the first discarded byte unacknowledged too stops that offset, since it is a prefix. That is one lost packet for each stream that is stopped with data in flight,
+as each move of a resumable stream does. `crash_beside_a_long_rtt` then stalled on 19 of 100 seeds instead of 11, so the change was undone.
 
-**Cost.** One lost packet for each stream that is stopped while its data is in flight.
+**Why it stays.** The sender learns no more from the fix than the call promises: bytes that arrive just before the stop are acknowledged and discarded too. Only `finished` and receipts say more.
 
-**Test.** `only_the_packet_with_the_first_discarded_byte_is_refused_after_a_stop`.
+**Test.** `known_issue_the_first_byte_after_a_stop_is_not_acknowledged`, which is expected to fail.

@@ -22,7 +22,7 @@ ENTRIES = [
     create_lab_run("many_dials_on_slow_link", "explore 8067711 8083119 8097849", "75 dials take over 30 s", strict=True),
     create_lab_run("handshakes_beside_a_feed", "simulate regressions/handshakes_beside_a_feed 75 84 99 164 195 197 262 305 317 472 599 695", "stalls on some seeds", strict=True),
     create_lab_run("cell_rate_fall_on_rare_seeds", "simulate regressions/cell_rate_fall 36 49 55", "stalls on some seeds", strict=True),
-    create_lab_run("dials_into_a_stalled_modem_on_rare_seeds", "simulate known_issues/dials_into_a_stalled_modem 81 104", "stalls on some seeds", strict=True),
+    create_lab_run("dials_into_a_stalled_modem_on_rare_seeds", "simulate known_issues/dials_into_a_stalled_modem 29 32 109", "stalls on some seeds", strict=True),
     create_lab_run("feed_backlog_through_both_gateways_on_rare_seeds", "simulate regressions/feed_backlog_through_both_gateways 28 56 88 106 135 160", "stalls on some seeds", strict=True),
     create_lab_run("uploads_in_an_upgrade_of_a_saturated_modem", "programs saturated_upgrade 5102", "uploads wait while the feeds catch up"),
 ]

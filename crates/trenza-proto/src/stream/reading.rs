@@ -6,7 +6,7 @@ use super::budget::RESERVE_UNIT;
 use super::control::Control;
 use super::credit::ReceiveCredit;
 use super::receive_half::{ReceiveHalf, ReceiveState};
-use super::{Accepted, PRESSURE_STREAM_BYTES, ReadError, StreamEvent, Streams};
+use super::{Accepted, PRESSURE_STREAM_BYTES, ReadError, ReceiveBuffer, StreamEvent, Streams};
 use crate::{ErrorCode, Instant, StreamId, TransportError};
 
 /// A duplicate that is less far behind is usually the copy of a chunk that took two paths.
@@ -149,16 +149,14 @@ impl Streams {
             _ => Accepted::Yes,
         };
         check_connection_limit(&self.receive_credit, self.reserve_unit_count, new_bytes)?;
-        // The sender would take the acknowledgment of discarded bytes for their delivery. A gap at the
-        // first one stops its acknowledged offset, without the loss of a whole window.
-        let has_first_discarded_byte = (offset..end).contains(&half.buffer.contiguous_end());
+        // The sender would take the acknowledgment of discarded bytes for their delivery.
         if matches!(
             half.state,
             ReceiveState::Stopping {
                 is_acknowledged: false,
                 ..
             }
-        ) && (fin || half.is_size_known || has_first_discarded_byte)
+        ) && (fin || half.is_size_known)
         {
             return Ok(Accepted::No);
         }
@@ -219,7 +217,7 @@ impl Streams {
         };
         let half = &mut stream.receive;
         half.state = state;
-        half.buffer.discard_all();
+        half.buffer = ReceiveBuffer::default();
         half.release_window(0, &mut self.window_pool);
         self.receive_credit.released += half.credit.used - half.credit.released;
         half.credit.released = half.credit.used;

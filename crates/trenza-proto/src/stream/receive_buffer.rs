@@ -53,15 +53,6 @@ impl ReceiveBuffer {
         Ok(())
     }
 
-    /// Frees all bytes, and keeps [`contiguous_end`](Self::contiguous_end).
-    pub(super) fn discard_all(&mut self) {
-        *self = Self {
-            read_offset: self.contiguous_end,
-            contiguous_end: self.contiguous_end,
-            ..Self::default()
-        };
-    }
-
     /// Moves the next bytes to `destination`, and returns their number.
     pub fn read(&mut self, destination: &mut [u8]) -> usize {
         self.read_with(destination, <[u8]>::len)

@@ -21,8 +21,7 @@ pub(super) enum ReceiveState {
     /// "Recv", "Size Known" and "Data Recvd".
     Open,
     /// The application stopped reading; data is discarded until the final size is known. No packet
-    /// that could complete the stream, or advance its acknowledged offset past a discarded byte, is
-    /// acknowledged before the peer has acknowledged the request.
+    /// that could complete the stream is acknowledged before the peer has acknowledged the request.
     Stopping { code: u64, is_acknowledged: bool },
     /// "Reset Recvd".
     Reset { code: u64 },
