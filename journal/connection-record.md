@@ -16,7 +16,7 @@ retried. [Each earlier loss](messages-at-a-stop.md) had got a rule of its own. I
 | A remote client: no data for 300 ms | Not built. A feed is never silent that long, and each failover would take 300 ms more |
 | Under 15 KiB in 20 ms | Release 0.5's test after a refusal. It takes a closed client on a LAN below 6 Mbit/s for an open one |
 | **An interval of four round trips with an open window, and with no segment or a short one** | Chosen. A kernel with a backlog fills every segment. After bulk data the idle time must last 300 ms, which covers a retransmission timeout |
-| An open window is one with under 15 KiB unread | Failed in the test of all faults. After a full buffer, Linux offered 9 KiB, which the client filled. The limit is now half of `tcpi_rcv_ssthresh`, if that is less |
+| An open window is one with under 15 KiB unread | Failed in the test of all faults. After a full buffer was emptied, 9 KiB arrived, and then nothing until those were read too. `tcpi_rcv_ssthresh` did not show that, and neither did a longer wait for the client's timer. After a backlog, only an empty socket counts |
 | Also: idle for a third of 2 s, without a loss | Kept for clients that write in bursts, such as 64 kB every 130 ms |
 
 Only one connection of a forward reads ahead at a time. Otherwise several endless streams would share the 24 MiB, and none would reach the 16 MiB that get it reset.
@@ -31,6 +31,9 @@ A message leaves the window with its [receipt](delivery-receipts.md). An open cl
 | --- | --- | --- |
 | Release 0.5, release build | 309 MiB | 187 to 207 MiB |
 | The record, development build, whose code is larger | 58 MiB | 44 MiB |
+
+A waiting connection takes 7 KiB, so the largest backlog, 16,384 short messages, takes the agent from 7 to 113 MiB beside its code. `mi_collect` and `malloc_trim` after it left 68 MiB, also when repeated.
+mimalloc's purge delay is therefore 0 during a backlog. Setting that for good was not built, since each freed page would cost a system call.
 
 ## The deadline
 

@@ -3,9 +3,12 @@
 mod block_cache;
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::ffi::c_long;
 use std::ops::RangeInclusive;
+use std::sync::Mutex;
 
 use mimalloc::MiMalloc;
+use mimalloc::sys::mi_option_purge_delay;
 
 use block_cache::SizeClass;
 
@@ -17,13 +20,38 @@ const SYSTEM_SIZES: RangeInclusive<usize> = (10 << 10) + 1..=(512 << 10);
 /// system's allocator for medium sizes (`journal/connection-memory.md`).
 pub struct Allocator;
 
-/// Returns this thread's free memory to the kernel, which neither allocator does while the process is idle.
-pub fn release_free_memory() {
-    mimalloc::collect(true);
-    // SAFETY: the call has no precondition.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::malloc_trim(0);
+/// The number of [`PurgeGuard`]s, and mimalloc's purge delay before the first.
+static PURGE_STATE: Mutex<(usize, c_long)> = Mutex::new((0, 0));
+
+/// Makes the allocators return the memory that is freed while it exists. Neither does so in an idle process.
+pub struct PurgeGuard(());
+
+impl PurgeGuard {
+    pub fn acquire() -> Self {
+        let (count, delay) = &mut *PURGE_STATE.lock().unwrap();
+        if *count == 0 {
+            *delay = mimalloc::option_get(mi_option_purge_delay);
+            // A negative delay turns purging off.
+            mimalloc::option_set(mi_option_purge_delay, (*delay).min(0));
+        }
+        *count += 1;
+        Self(())
+    }
+}
+
+impl Drop for PurgeGuard {
+    fn drop(&mut self) {
+        mimalloc::collect(true);
+        // SAFETY: the call has no precondition.
+        #[cfg(target_env = "gnu")]
+        unsafe {
+            libc::malloc_trim(0);
+        }
+        let (count, delay) = &mut *PURGE_STATE.lock().unwrap();
+        *count -= 1;
+        if *count == 0 {
+            mimalloc::option_set(mi_option_purge_delay, *delay);
+        }
     }
 }
 

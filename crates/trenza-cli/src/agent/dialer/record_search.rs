@@ -71,11 +71,6 @@ impl RecordSearch {
         self.identification.wait().await;
     }
 
-    /// Whether a record may exist. A gateway of release 0.4 keeps none.
-    pub fn may_have_record(&self) -> bool {
-        !matches!(self.identification.get(), Some(None))
-    }
-
     /// Whether no service has got a byte of `stream`. Waits for the return of its gateway.
     pub async fn query_outcome(&self, dialer: &Dialer, stream: u64) -> bool {
         let identification = self.identification.get().copied().flatten();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 use trenza_forward::relay::tcp::{CopyBudget, MAX_MESSAGE_LENGTH};
-use trenza_linux::allocator::release_free_memory;
+use trenza_linux::allocator::PurgeGuard;
 
 use super::held_count::HeldCount;
 use super::schedule::{Schedule, Turn};
@@ -71,14 +71,13 @@ impl MessageQueue {
         }
         let queue = Arc::clone(self);
         tokio::spawn(async move {
-            let mut has_backlog = true;
+            let (mut has_backlog, _guard) = (true, PurgeGuard::acquire());
             while has_backlog {
                 has_backlog = queue.has_backlog();
                 queue.held_count.request_sync();
                 sleep(MEMORY_RELEASE_DELAY).await;
             }
             queue.has_memory_task.store(false, Relaxed);
-            release_free_memory();
         });
     }
 }

@@ -17,11 +17,13 @@ impl Forward {
         let serve_client = |(stream, client), excess| {
             let socket = (clients.lock().unwrap()).add_socket(stream, client, &self.counters);
             let (forward, entry) = (Arc::clone(&self), self.messages.add_connection());
+            let clients = Arc::clone(&clients);
             forward.counters.record_open();
             self.records.spawn(budget.limit_future(async move {
                 let record = Record::new(&forward, &socket, entry);
                 let result = record.serve_connection(excess).await;
                 forward.record_close(client, result);
+                clients.lock().unwrap().remove_socket(&socket, client);
             }));
         };
         let mut share = DescriptorShare::new(&self, &clients);

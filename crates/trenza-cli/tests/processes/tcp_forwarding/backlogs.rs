@@ -273,6 +273,12 @@ fn a_backlog_of_long_messages_has_bounded_memory_and_returns_it() {
     }
 }
 
+#[test]
+#[ignore = "needs 20,000 file descriptors"]
+fn the_largest_backlog_has_bounded_memory_and_returns_it() {
+    check_backlog_memory(16_384, 100, true);
+}
+
 /// One message has a stream when the outage begins, and the other waits for one.
 #[test]
 #[ignore = "takes 330 s"]

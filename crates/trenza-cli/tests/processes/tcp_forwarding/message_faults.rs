@@ -42,7 +42,6 @@ enum Behaviour {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Outage,
-    #[expect(dead_code)]
     Refusal,
     NodeLimit,
     AgentLimit,
@@ -412,6 +411,7 @@ macro_rules! define_tests {
 
 define_tests! {
     messages_outlast_an_outage: Fault::Outage,
+    messages_outlast_a_refusal: Fault::Refusal,
     messages_outlast_a_nodes_limit: Fault::NodeLimit,
     messages_outlast_the_agents_limit: Fault::AgentLimit,
     messages_outlast_a_reload: Fault::Reload,

@@ -14,8 +14,10 @@ use super::socket::ProgramSocket;
 
 /// Beyond this length, a remote client's message is taken for an endless stream.
 pub const MAX_MESSAGE_LENGTH: u64 = 16 << 20;
-/// Fewer unread bytes than this cannot have closed a receive window of the default size.
+/// Fewer unread bytes than this cannot close a socket's receive window, unless its buffer has been full.
 pub(super) const MIN_BACKLOG_LENGTH: u64 = 15 << 10;
+/// An open window is at least this long, since Linux avoids silly windows.
+const MIN_WINDOW_LENGTH: u64 = 1024;
 /// A check covers this many of the client's round trips, within the limits below.
 const ROUND_TRIP_COUNT: u32 = 4;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
@@ -55,13 +57,13 @@ struct Arrivals {
     length: u64,
     segment_count: u32,
     out_of_order_count: u32,
-    /// Fewer bytes than this cannot fill the present window.
-    min_backlog_length: u64,
 }
 
 /// Finds the periods in which a remote client's kernel has had nothing to send.
 struct IdleDetector {
     previous: (Instant, Arrivals),
+    /// Whether the socket has had a backlog. Linux can then close its window after a few segments.
+    has_small_window: bool,
     /// When the client last sent as fast as it could, or its window was closed.
     busy_time: Option<Instant>,
     /// Since when no segment was lost, and the idle part of that time.
@@ -72,6 +74,7 @@ impl IdleDetector {
     fn new(now: Instant, arrivals: Arrivals, busy_time: Option<Instant>) -> Self {
         Self {
             previous: (now, arrivals),
+            has_small_window: busy_time.is_some(),
             busy_time,
             observation: (now, Duration::ZERO),
         }
@@ -89,11 +92,11 @@ impl IdleDetector {
         let length = arrivals.length - previous.length;
         let segment_count = arrivals.segment_count.wrapping_sub(previous.segment_count);
         let has_loss = arrivals.out_of_order_count != previous.out_of_order_count;
-        // A kernel with a backlog fills every segment but the one with its FIN.
-        let has_short_segment = length < u64::from(segment_count) * segment_length;
-        let is_idle = was_window_open
-            && !has_loss
-            && (segment_count == 0 || (has_short_segment && length < previous.min_backlog_length));
+        // A kernel with a backlog fills every segment, except the one with its FIN or at the window's end.
+        let full_count = u64::from(segment_count.saturating_sub(self.has_small_window.into()));
+        let has_short_write = length < MIN_WINDOW_LENGTH
+            || length < (full_count * segment_length).min(MIN_BACKLOG_LENGTH);
+        let is_idle = was_window_open && !has_loss && has_short_write;
         if has_loss {
             self.observation = (now, Duration::ZERO);
         }
@@ -160,7 +163,7 @@ impl ProgramSocket {
 
     async fn observe_remote_client(&self, budget: Option<&CopyBudget>) -> ClientState {
         let (start, mut detector, mut reader) = (Instant::now(), None::<IdleDetector>, None);
-        let mut was_window_open = false;
+        let mut was_window_open = true;
         loop {
             if self.has_fin() {
                 return self.classify_closed_client();
@@ -173,50 +176,46 @@ impl ProgramSocket {
                 length: info.tcpi_bytes_received,
                 segment_count: info.tcpi_data_segs_in,
                 out_of_order_count: info.tcpi_rcv_ooopack,
-                // A full buffer shrinks the window to as little as two segments, also for the time after it.
-                min_backlog_length: MIN_BACKLOG_LENGTH.min((info.tcpi_rcv_ssthresh / 2).into()),
             };
             let (now, unread_length) = (Instant::now(), self.count_unread_bytes());
-            let resumption_time = self.estimate_resumption_time(now, &info);
-            // The rest of a long segment keeps all of its memory, which can keep the window closed.
-            let has_backlog = unread_length >= arrivals.min_backlog_length
-                || (unread_length > 0 && resumption_time.is_some());
-            if has_backlog {
-                self.update(|each| each.backlog_time = Some(now));
-            }
+            let has_backlog = unread_length >= MIN_BACKLOG_LENGTH;
+            let backlog_time = self.update(|each| {
+                each.backlog_time = has_backlog.then_some(now).or(each.backlog_time);
+                each.backlog_time
+            });
             if let Some(detector) = &mut detector {
-                let segment_length = info.tcpi_snd_mss.into();
-                if detector.handle_check(
-                    now,
-                    arrivals,
-                    segment_length,
-                    was_window_open && !has_backlog,
-                ) {
-                    return match resumption_time.is_some_and(|time| now < time) {
-                        true => ClientState::Unknown,
-                        false => ClientState::Open,
-                    };
+                detector.has_small_window |= has_backlog;
+                let (segment_length, is_open) = (info.tcpi_snd_mss.into(), !has_backlog);
+                if detector.handle_check(now, arrivals, segment_length, was_window_open && is_open)
+                {
+                    if self.estimate_resumption_time(now, &info) > Some(now) {
+                        return ClientState::Unknown;
+                    }
+                    self.update(|each| each.backlog_time = None);
+                    return ClientState::Open;
                 }
             } else {
-                let busy_time = self.inspect(|each| each.backlog_time);
-                detector = Some(IdleDetector::new(now, arrivals, busy_time));
+                detector = Some(IdleDetector::new(now, arrivals, backlog_time));
             }
             if self.count_copied_bytes() as u64 > MAX_MESSAGE_LENGTH {
                 return ClientState::Oversized;
             }
-            let interval = ROUND_TRIP_COUNT * Duration::from_micros(info.tcpi_rtt.into());
-            let mut interval = interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL);
-            was_window_open = !has_backlog;
-            if has_backlog {
-                reader = reader.or_else(|| budget?.try_start_reading());
-                if !reader.as_ref().is_some_and(|each| self.read_ahead(each)) {
-                    return ClientState::Unknown;
-                }
-                interval = READ_INTERVAL;
-            } else if reader.is_none() && now - start > 2 * OBSERVATION_DURATION {
+            // After a backlog, only an empty socket is known to have an open window.
+            let is_readable = unread_length > 0 && backlog_time.is_some();
+            reader = reader.or_else(|| budget.filter(|_| is_readable)?.try_start_reading());
+            let is_blocked =
+                is_readable && !reader.as_ref().is_some_and(|each| self.read_ahead(each));
+            let is_overdue = reader.is_none() && now - start > 2 * OBSERVATION_DURATION;
+            if is_overdue || (is_blocked && (has_backlog || !was_window_open)) {
                 return ClientState::Unknown;
             }
-            tokio::time::sleep(interval).await;
+            was_window_open = !has_backlog && !is_blocked;
+            let interval = ROUND_TRIP_COUNT * Duration::from_micros(info.tcpi_rtt.into());
+            tokio::time::sleep(match has_backlog {
+                true => READ_INTERVAL,
+                false => interval.clamp(MIN_CHECK_INTERVAL, MAX_CHECK_INTERVAL),
+            })
+            .await;
         }
     }
 }
@@ -233,7 +232,6 @@ mod tests {
     /// Returns the number of checks until the client counts as open. `send` gets the index of each check.
     fn count_checks(mut send: impl FnMut(u32, &mut Arrivals)) -> Option<u32> {
         let (start, mut arrivals) = (Instant::now(), Arrivals::default());
-        arrivals.min_backlog_length = MIN_BACKLOG_LENGTH;
         let mut detector = IdleDetector::new(start, arrivals, Some(start));
         (1..1000).find(|index| {
             send(*index, &mut arrivals);
@@ -247,7 +245,7 @@ mod tests {
         arrivals.segment_count += length.div_ceil(SEGMENT_LENGTH) as u32;
     }
 
-    /// Its kernel sends full segments at any rate, and pauses for a retransmission timeout after a loss.
+    /// Its kernel fills a window of any length, and pauses for a retransmission timeout after a loss.
     #[test]
     fn a_closed_client_never_counts_as_open() {
         for seed in 0..500 {
@@ -259,7 +257,7 @@ mod tests {
                 }
                 add_bytes(
                     arrivals,
-                    random.random_range(1..=max_count) * SEGMENT_LENGTH,
+                    random.random_range(MIN_WINDOW_LENGTH..=max_count * SEGMENT_LENGTH),
                 );
                 if random.random_ratio(1, 20) {
                     arrivals.out_of_order_count += 1;
@@ -272,9 +270,12 @@ mod tests {
 
     #[test]
     fn a_client_that_writes_periodically_counts_as_open() {
-        for (length, period, max_check_count) in [(200, 1, 15), (5264, 1, 15), (65_536, 6, 102)] {
+        for (length, write_count, period, max_check_count) in
+            [(200, 1, 1, 15), (1000, 5, 1, 15), (65_536, 1, 6, 102)]
+        {
             let check_count = count_checks(|index, arrivals| {
-                add_bytes(arrivals, length * u64::from(index % period == 0));
+                let write_count = write_count * u32::from(index % period == 0);
+                (0..write_count).for_each(|_| add_bytes(arrivals, length));
             });
             assert!(check_count.unwrap() <= max_check_count, "length {length}");
         }

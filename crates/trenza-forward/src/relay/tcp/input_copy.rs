@@ -170,11 +170,11 @@ impl ProgramSocket {
             copy.is_whole |= each.read_length == 0;
             copy.read_permits.push(permit);
             let start = copy.bytes.len();
+            copy.bytes.reserve(length as usize);
             let result = (&*SockRef::from(&self.stream))
                 .take(length)
                 .read_to_end(&mut copy.bytes);
             each.read_length += (copy.bytes.len() - start) as u64;
-            each.backlog_time = Some(Instant::now());
             result
         });
         if result.is_err_and(|error| error.kind() != std::io::ErrorKind::WouldBlock) {

@@ -585,6 +585,17 @@ impl ClientTable {
         }
     }
 
+    /// Call it at the end of each socket, whose memory the table would otherwise keep.
+    pub fn remove_socket(&mut self, socket: &Arc<ProgramSocket>, client: SocketAddr) {
+        let key = (socket.stream.local_addr().ok(), client);
+        if (self.0.get(&key)).is_some_and(|latest| latest.as_ptr() == Arc::as_ptr(socket)) {
+            self.0.remove(&key);
+        }
+        if self.0.len() < self.0.capacity() / 8 {
+            self.0.shrink_to(2 * self.0.len());
+        }
+    }
+
     /// Also tells an earlier socket with the same addresses that its client has reused the port.
     pub fn add_socket(
         &mut self,
@@ -592,11 +603,6 @@ impl ClientTable {
         client: SocketAddr,
         counters: &Arc<TrafficCounters>,
     ) -> Arc<ProgramSocket> {
-        if self.0.len() == self.0.capacity() {
-            self.0.retain(|_, socket| socket.strong_count() > 0);
-            // The next scan then follows at least as many insertions as it has entries.
-            self.0.reserve(self.0.len());
-        }
         let key = (stream.local_addr().ok(), client);
         let socket = ProgramSocket::new(
             Transport::Tcp(stream),

@@ -274,7 +274,6 @@ impl Record<'_> {
         let search = lease.get_record_search();
         if matches!(failure.exposure, Exposure::PossiblySeen)
             && !lease.connection.close_reason().is_none_or(lacks_proof)
-            && search.may_have_record()
         {
             failure.exposure = Exposure::Direct(search, stream.send.id().0);
         }
