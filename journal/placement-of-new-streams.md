@@ -33,7 +33,8 @@ Only a better rank supersedes, and a gateway is promoted only after 3 s without 
 
 ## Cost
 
-While a direct stream stays behind, the vehicle has two gateways in use, and probes its links to both. That was already so if only one of its two connections had such a stream.
+While a direct stream stays behind, the vehicle has two gateways in use, and probes its links to both. Two idle modems then carried 1,768 MB a month instead of 920, in one run of 60 s each.
+Release 0.5 has the same figure, 1,773, if only one of its two connections has such a stream. Vehicles whose services are behind connectors are not affected.
 A direct connection that opens just after a move waits one round trip for the new gateway's answers. Direct UDP video stays on the gateway to which a failure has moved it.
 
 **Tests.** `gateway_choice::new_streams`, `a_better_gateway_or_certificate_supersedes_a_connection_once_and_drains_none`.

@@ -1,6 +1,7 @@
 //! `trenza connector`: holds a service's connections on its host, so that they outlive any gateway.
 
 mod authorization;
+mod backlogs;
 mod connection;
 mod drain;
 mod errors;
@@ -158,9 +159,12 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     context.services.replace(config.list_services());
     let inherited_stream_count = predecessor.map(|(mut inheritance, snapshot)| {
         let stream_count = snapshot.streams.count_streams();
-        snapshot.streams.restore(&context, &mut inheritance);
+        snapshot.restore(&context, &mut inheritance);
         stream_count
     });
+    if inherited_stream_count.is_none() {
+        context.services.require_verdicts();
+    }
     let handler_shared = Arc::clone(&context);
     let endpoint = Endpoint::server_with_handler(server_config, move |connection| {
         connection::serve(Arc::clone(&handler_shared), connection)

@@ -37,6 +37,7 @@ use trenza_wire::status::ServiceStatus;
 use trenza_wire::values::{ClassName, Name, Protocol};
 
 use self::availability::Failure;
+pub use self::availability::HealthSnapshot;
 pub use self::capacity::CapacityMonitor;
 pub use self::config::ServiceConfig;
 use self::delay_notices::NoticeHistory;

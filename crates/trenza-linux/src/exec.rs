@@ -7,9 +7,10 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::ffi::{CString, OsStr, OsString};
 use std::fs::File;
-use std::io::{self, ErrorKind, Read, Seek, Write};
+use std::io::{self, ErrorKind, Read};
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -58,24 +59,60 @@ pub fn find_program_path() -> io::Result<PathBuf> {
     }
 }
 
+/// Bytes for the next program, which gets them if the descriptor is passed to [`execute_program`].
+pub struct MemoryFile {
+    file: File,
+    /// What this program has appended.
+    length: u64,
+}
+
+impl MemoryFile {
+    pub fn create() -> io::Result<Self> {
+        Ok(memfd_create("trenza-state", MemfdFlags::CLOEXEC)?.into())
+    }
+
+    /// Returns the position of the first byte.
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<u64> {
+        let length = self.length + bytes.len() as u64;
+        // A longer write would end the process with SIGXFSZ.
+        let max_length = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
+        if length > max_length {
+            return Err(io::Error::other(format!(
+                "a state of {length} bytes exceeds RLIMIT_FSIZE, which is {max_length}"
+            )));
+        }
+        self.file.write_all_at(bytes, self.length)?;
+        Ok(std::mem::replace(&mut self.length, length))
+    }
+
+    pub fn read_range(&self, position: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        (self.file.read_exact_at(&mut bytes, position)).map(|()| bytes)
+    }
+}
+
+impl From<OwnedFd> for MemoryFile {
+    fn from(descriptor: OwnedFd) -> Self {
+        let file = descriptor.into();
+        Self { file, length: 0 }
+    }
+}
+
+impl AsRawFd for MemoryFile {
+    fn as_raw_fd(&self) -> RawFd {
+        self.file.as_raw_fd()
+    }
+}
+
 /// Executes `path` with this process's arguments and environment. `descriptors` must stay open during
 /// the call, and no other thread may start a child process.
 pub fn execute_program(path: &Path, descriptors: &[RawFd], state: &[u8]) -> io::Result<Infallible> {
     let count = descriptors.len() as RawFd;
     let header =
         Vec::from_iter(([count].iter().chain(descriptors)).flat_map(|each| each.to_ne_bytes()));
-    // A longer write would end the process with SIGXFSZ.
-    let max_length = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
-    if (header.len() + state.len()) as u64 > max_length {
-        return Err(io::Error::other(format!(
-            "a state of {} bytes exceeds RLIMIT_FSIZE, which is {max_length}",
-            state.len()
-        )));
-    }
-    let mut file = File::from(memfd_create("trenza-state", MemfdFlags::empty())?);
-    file.write_all(&header)?;
-    file.write_all(state)?;
-    file.rewind()?;
+    let mut file = MemoryFile::create()?;
+    file.append(&header)?;
+    file.append(state)?;
 
     let convert = |text: OsString| CString::new(text.into_vec());
     let reference = format!("{}:{}", std::process::id(), file.as_raw_fd());
@@ -88,6 +125,7 @@ pub fn execute_program(path: &Path, descriptors: &[RawFd], state: &[u8]) -> io::
 
     let result = (descriptors
         .iter()
+        .chain([&file.as_raw_fd()])
         .try_for_each(|each| set_flags(*each, FdFlags::empty())))
     .and_then(|()| Ok(nix::unistd::execve(&path, &arguments, &variables)?));
     for descriptor in descriptors {

@@ -71,7 +71,7 @@ pub enum GatewayRequest {
 pub struct WatchOptions {
     /// Whether both ends use [`WAN_CONGESTION`].
     pub is_wan: bool,
-    /// Whether the gateway wants delay notices only for the vehicles that its control stream names.
+    /// Without it, a connector of release 0.5 sends the delay notices of all vehicles.
     pub follows_vehicles: bool,
 }
 
@@ -83,7 +83,7 @@ pub struct RelayHeader {
     pub address: SocketAddr,
     pub id: VehicleStreamId,
     pub request: Request,
-    /// Whether the gateway answers a [`ConfirmationRequest`] for this stream.
+    /// Without it, a connector of release 0.5 sends no [`ConfirmationRequest`] for this stream.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub confirms_vehicle: bool,
 }

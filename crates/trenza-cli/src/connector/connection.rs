@@ -48,7 +48,7 @@ async fn serve_stream(
         address,
         id,
         request,
-        confirms_vehicle,
+        ..
     } = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await? {
         GatewayRequest::Watch(options) => {
             return announce_services(&context, options, &mut stream).await;
@@ -89,6 +89,11 @@ async fn serve_stream(
         stream.refuse(context.stop_records.find_outcome(instance, id));
         return Ok(());
     }
+    if matches!(request, Request::Attach { .. }) {
+        (context.waiting_streams)
+            .wait_for_backlogs(&origin.vehicle.name, service)
+            .await;
+    }
     if request.is_resumable() {
         return accept_pipe(&context, service, origin, &credential, stream).await;
     }
@@ -100,12 +105,11 @@ async fn serve_stream(
                     .serve_udp(request, &origin, id, &mut stream)
                     .await
             }
-            _ if confirms_vehicle => {
+            _ => {
                 let receive = &mut PlainReceiver::new(&mut stream.receive, id);
                 let service = context.services.find(service, Protocol::Tcp)?;
                 service.relay_tcp(&origin, &mut stream.send, receive).await
             }
-            _ => plain_streams.serve_tcp(service, &origin, &mut stream).await,
         }
     };
     let result = tokio::select! {
@@ -131,9 +135,6 @@ async fn announce_services(
     if options.is_wan {
         connection.set_congestion_algorithm(WAN_CONGESTION);
     }
-    let notices = &context.services.notices;
-    let _notices =
-        (!options.follows_vehicles).then(|| notices.subscribe_connection(None, &connection));
     loop {
         connection.send_datagram(Default::default())?;
         let is_draining = context.drain.is_cancelled();

@@ -354,7 +354,7 @@ impl Session {
             (!matches!(*request, Request::Session { .. })).then(|| self.node.flows.token());
         let origin = self.find_origin(class, request.get_ticket())?;
         if class == ClassName::Realtime && !matches!(*request, Request::Attach { .. }) {
-            let (notices, vehicle) = (&self.node.services.notices, Some(&*origin.vehicle.name));
+            let (notices, vehicle) = (&self.node.services.notices, &origin.vehicle.name);
             (self.notices)
                 .get_or_init(|| Box::new(notices.subscribe_connection(vehicle, &self.connection)));
         }

@@ -22,7 +22,7 @@ use crate::operations::*;
 
 /// An image on a loop device, by default of ext4. The image holds only what has left the page cache,
 /// so a copy of it is what a disk would hold after a power loss.
-struct Mount {
+pub struct Mount {
     image: PathBuf,
     directory: PathBuf,
 }
@@ -31,7 +31,7 @@ impl Mount {
     /// Creates `directory`, and mounts an empty image on it, for this thread and its children only.
     /// A mount namespace that a concurrent test creates would otherwise copy the mount, and keep
     /// the file system mounted after `umount`.
-    fn create(directory: &Path) -> Self {
+    pub fn create(directory: &Path) -> Self {
         Self::create_with_type(directory, "ext4")
     }
 

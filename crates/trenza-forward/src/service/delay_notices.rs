@@ -39,8 +39,8 @@ impl DelayNotice {
 /// What a process tells its peers about services.
 #[derive(Default)]
 pub struct DelayNotices {
-    /// The connections that get notices, by vehicle. Those under `None` get all.
-    connections: Mutex<HashMap<Option<String>, Vec<Connection>>>,
+    /// The connections that get notices, by vehicle.
+    connections: Mutex<HashMap<String, Vec<Connection>>>,
     /// Signals each change of the keys of `connections`.
     vehicle_changes: watch::Sender<()>,
     /// What changes rarely, and goes on control streams.
@@ -51,17 +51,17 @@ pub struct DelayNotices {
 /// Dropping it ends the notices on its connection.
 pub struct NoticeSubscription {
     notices: Arc<DelayNotices>,
-    vehicle: Option<String>,
+    vehicle: String,
     connection_id: u64,
 }
 
 impl DelayNotices {
     pub fn subscribe_connection(
         self: &Arc<Self>,
-        vehicle: Option<&str>,
+        vehicle: &str,
         connection: &Connection,
     ) -> NoticeSubscription {
-        let vehicle = vehicle.map(str::to_owned);
+        let vehicle = vehicle.to_owned();
         let mut table = self.connections.lock().unwrap();
         (self.vehicle_changes).send_if_modified(|()| !table.contains_key(&vehicle));
         (table.entry(vehicle.clone()).or_default()).push(connection.clone());
@@ -83,7 +83,7 @@ impl DelayNotices {
         limit: usize,
     ) -> [Vec<String>; 2] {
         let table = self.connections.lock().unwrap();
-        let vehicles = HashSet::<_>::from_iter(table.keys().flatten());
+        let vehicles = HashSet::<_>::from_iter(table.keys());
         let added = vehicles
             .iter()
             .copied()
@@ -96,14 +96,10 @@ impl DelayNotices {
     }
 
     pub fn publish_notice(&self, notice: &DelayNotice) {
-        let connections = {
-            let table = self.connections.lock().unwrap();
-            let lists = [&None, &Some(notice.vehicle.clone())].map(|key| table.get(key));
-            Vec::from_iter(lists.into_iter().flatten().flatten().cloned())
-        };
+        let connections = (self.connections.lock().unwrap().get(&notice.vehicle)).cloned();
         let datagram = Bytes::from(serde_json::to_vec(notice).unwrap_or_default());
         let deadline = Some(Instant::now() + NOTICE_INTERVAL);
-        for connection in connections {
+        for connection in connections.into_iter().flatten() {
             // A connection that has closed needs no notice.
             let _ = connection.send_datagram_with(datagram.clone(), Class::Realtime, deadline);
         }
@@ -118,7 +114,7 @@ impl Drop for NoticeSubscription {
         if connections.is_empty() {
             self.notices.vehicle_changes.send_replace(());
         } else {
-            table.insert(self.vehicle.take(), connections);
+            table.insert(std::mem::take(&mut self.vehicle), connections);
         }
     }
 }

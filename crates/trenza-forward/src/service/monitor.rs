@@ -63,6 +63,8 @@ struct Conditions {
     check: Option<(Url, AbortOnDropHandle<()>)>,
     /// The latest verdict of `check`.
     health: Option<Result<(), String>>,
+    /// The process has just started, so the service may have been failing `check` all along.
+    awaits_verdict: bool,
     is_overloaded: bool,
     /// The addresses whose hosts do not answer, while no other address does.
     silent_host_count: usize,
@@ -103,6 +105,7 @@ impl ServiceMonitor {
                 conditions: Mutex::new(Conditions {
                     check: None,
                     health: None,
+                    awaits_verdict: false,
                     is_overloaded: false,
                     silent_host_count: 0,
                     publisher: notices.states.create_publisher(StateSource::Local),
@@ -117,6 +120,37 @@ impl ServiceMonitor {
             }
         });
         monitor
+    }
+
+    /// The `health_check` and its latest verdict.
+    pub fn get_verdict(&self) -> Option<(String, Result<(), String>)> {
+        let conditions = self.conditions.lock().unwrap();
+        Some((
+            conditions.get_url()?.to_string(),
+            conditions.health.clone()?,
+        ))
+    }
+
+    /// Takes over the result of [`get_verdict`](Self::get_verdict), unless the check is another or has its own.
+    pub fn restore_verdict(&self, (url, verdict): (String, Result<(), String>)) {
+        self.update_conditions(|conditions| {
+            if conditions.get_url().is_some_and(|own| own.as_str() == url) {
+                conditions.health.get_or_insert(verdict);
+            }
+        });
+    }
+
+    pub fn require_verdict(&self) {
+        self.update_conditions(|conditions| {
+            conditions.awaits_verdict = conditions.health.is_none()
+        });
+    }
+
+    /// Whether the service should get new connections, as far as its states go.
+    pub fn is_eligible(&self) -> bool {
+        let conditions = self.conditions.lock().unwrap();
+        let is_unchecked = conditions.awaits_verdict && conditions.check.is_some();
+        !is_unchecked && !conditions.get_state().diverts_connections()
     }
 
     /// While `is_overloaded` holds, new connections go to another instance of the service.
@@ -231,6 +265,7 @@ impl ServiceMonitor {
             if conditions.get_url() != Some(url) {
                 return;
             }
+            conditions.awaits_verdict = false;
             let previous = conditions.health.as_ref().map(Result::is_ok);
             match conditions.health.insert(verdict) {
                 Ok(()) if previous != Some(true) => info!(service, "health_check passes"),

@@ -47,13 +47,6 @@ impl PlainStreams {
         }
     }
 
-    pub async fn serve_tcp(&self, name: &Name, origin: &Origin, stream: &mut Stream) -> Result<()> {
-        let service = self.services.find(name, Protocol::Tcp)?;
-        service
-            .relay_tcp(origin, &mut stream.send, &mut stream.receive)
-            .await
-    }
-
     pub async fn serve_udp(
         &self,
         request: &UdpRequest,

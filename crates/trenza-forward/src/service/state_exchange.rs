@@ -84,9 +84,7 @@ pub async fn export_states(services: &Services, stream: Stream) -> Result<Infall
             Message::FollowVehicles { added, removed } => {
                 for name in &added {
                     subscriber.add_topic(Topic::Vehicle(Some(name.clone())));
-                    let subscription = services
-                        .notices
-                        .subscribe_connection(Some(name), &connection);
+                    let subscription = services.notices.subscribe_connection(name, &connection);
                     vehicles.insert(name.clone(), subscription);
                 }
                 for name in added.iter().chain(&removed) {

@@ -72,9 +72,15 @@ impl ReceiveBuffer {
         }
     }
 
-    pub fn take_snapshot(&self) -> DirectionSnapshot {
+    pub fn get_buffered_offsets(&self) -> Range<u64> {
+        self.received_offset - self.bytes.len() as u64..self.received_offset
+    }
+
+    /// Omits the bytes before the offset `start`.
+    pub fn take_snapshot(&self, start: u64) -> DirectionSnapshot {
+        let index = start.saturating_sub(self.get_buffered_offsets().start) as usize;
         DirectionSnapshot {
-            bytes: slice_queue(&self.bytes, 0..self.bytes.len())
+            bytes: slice_queue(&self.bytes, index..self.bytes.len())
                 .concat()
                 .into(),
             end_offset: self.received_offset,

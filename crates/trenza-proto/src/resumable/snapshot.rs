@@ -108,6 +108,32 @@ impl StreamSnapshot {
         self.end.is_none().then_some(self.send.end_offset)
     }
 
+    /// The offsets and the bytes of the sending and the receiving direction.
+    pub fn list_buffers(&self) -> [(Range<u64>, &[u8]); 2] {
+        [&self.send, &self.receive].map(|each| (each.start_offset()..each.end_offset, &*each.bytes))
+    }
+
+    /// Completes a [partial snapshot](super::Stream::take_partial_snapshot) with the bytes that it has
+    /// omitted in each direction, and the offset at which they end.
+    pub fn insert_omitted_bytes(
+        &mut self,
+        omitted: [(u64, Vec<u8>); 2],
+    ) -> Result<(), InvalidSnapshot> {
+        for (direction, (end_offset, mut bytes)) in
+            [&mut self.send, &mut self.receive].into_iter().zip(omitted)
+        {
+            // Bytes that were put back since then precede the omitted ones.
+            let index = (direction.end_offset.checked_sub(end_offset))
+                .and_then(|tail_length| (direction.bytes.len() as u64).checked_sub(tail_length))
+                .ok_or(InvalidSnapshot("the omitted bytes end outside the buffer"))?;
+            let (head, tail) = direction.bytes.split_at(index as usize);
+            bytes.splice(..0, head.iter().copied());
+            bytes.extend_from_slice(tail);
+            direction.bytes = bytes.into();
+        }
+        Ok(())
+    }
+
     /// Makes the restored stream return `bytes` again, which must be the last ones that were read.
     pub fn unread_bytes(&mut self, bytes: &[u8]) {
         if !bytes.is_empty() {

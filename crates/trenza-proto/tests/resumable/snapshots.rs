@@ -27,6 +27,7 @@ pub fn replace_acceptor(testbed: &mut Testbed) {
         application.dropped_count += application.stream.take_dropped_count();
         let bytes = postcard::to_vec(&application.stream.take_snapshot(now)).unwrap();
         let snapshot: StreamSnapshot = postcard::from_bytes_exact(&bytes).unwrap();
+        check_partial_snapshot(&application.stream, now);
         let budget = (testbed.table).get_budget(OWNER, Class::Standard, snapshot.kind());
         application.stream = Stream::restore(now, &snapshot, budget, Duration::default).unwrap();
         assert_eq!(application.stream.take_snapshot(now), snapshot);
@@ -34,6 +35,26 @@ pub fn replace_acceptor(testbed: &mut Testbed) {
             testbed.table.restore_stream(OWNER, snapshot.id(), index);
         }
     }
+}
+
+/// A partial snapshot and its omitted bytes equal the whole one, also after a relay has added its own.
+fn check_partial_snapshot(stream: &Stream<PipeId>, now: Instant) {
+    let mut expected = stream.take_snapshot(now);
+    let buffers = expected.list_buffers();
+    let offsets = buffers.clone().map(|(offsets, _)| offsets);
+    assert_eq!(stream.list_buffered_offsets(), offsets);
+    let mut random = SmallRng::seed_from_u64(offsets[0].end ^ offsets[1].end);
+    let omitted = buffers.map(|(offsets, bytes)| {
+        let length = random.random_range(0..=bytes.len());
+        (offsets.start + length as u64, bytes[..length].to_vec())
+    });
+    let mut partial = stream.take_partial_snapshot(now, omitted.each_ref().map(|each| each.0));
+    for snapshot in [&mut expected, &mut partial] {
+        snapshot.unread_bytes(b"unread");
+        snapshot.append_bytes(b"unsent");
+    }
+    partial.insert_omitted_bytes(omitted).unwrap();
+    assert_eq!(partial, expected);
 }
 
 /// Short gaps put an upgrade into the attachments that follow the previous one.

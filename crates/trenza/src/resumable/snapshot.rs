@@ -4,6 +4,7 @@
 //! runs, as during a [`Suspension`](crate::Suspension), and discards them if it lets any run again.
 
 use std::fmt;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -70,10 +71,21 @@ impl StreamHandle {
 
     /// Records the stream for [`Acceptor::restore_stream`].
     pub fn take_snapshot(&self) -> SavedStream {
+        self.take_partial_snapshot([0; 2])
+    }
+
+    /// The offsets of the bytes that a snapshot has for the sending and the receiving direction.
+    pub fn list_buffered_offsets(&self) -> [Range<u64>; 2] {
+        self.0.lock().stream.list_buffered_offsets()
+    }
+
+    /// Omits each direction's bytes before its offset in `starts`, which may not exceed its end, for a caller
+    /// that has them from an earlier snapshot. See [`StreamSnapshot::insert_omitted_bytes`].
+    pub fn take_partial_snapshot(&self, starts: [u64; 2]) -> SavedStream {
         let mut state = self.0.lock();
         state.stream.update_suspend_duration(read_suspend_duration);
         SavedStream {
-            snapshot: state.stream.take_snapshot(read_clock()),
+            snapshot: state.stream.take_partial_snapshot(read_clock(), starts),
             boot_time: read_boot_time(),
             is_peer_confirmed: state.is_peer_confirmed(),
         }

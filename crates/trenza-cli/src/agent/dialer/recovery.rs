@@ -15,8 +15,8 @@ pub const MAX_PROBE_DELAY: Duration = Duration::from_secs(600);
 pub const MIN_PROBE_DELAY: Duration = Duration::from_secs(10);
 
 /// Returns once the service has appeared on the gateway, or has accepted a probe. The first probe
-/// follows an announcement or `probe_delay`. Without a `target` or a control stream, which release 0.4
-/// lacks, the announcement or `return_delay` must suffice.
+/// follows an announcement or `probe_delay`. Without a `target`, or if the gateway refuses the control
+/// stream, the announcement or `return_delay` must suffice.
 pub async fn wait_for_service(
     connection: &Connection,
     announcements: &mut watch::Receiver<()>,

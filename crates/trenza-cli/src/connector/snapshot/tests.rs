@@ -52,6 +52,13 @@ fn create_snapshot() -> Snapshot {
             },
         })
     });
+    let create_extent = |start: u64| json!({"offsets": {"start": start, "end": start + 1}, "file_position": start + 2});
+    let create_service = |protocol: &str, verdict: Value| {
+        json!({
+            "name": "monitor", "protocol": protocol, "address": "192.0.2.1:6",
+            "verdict": ["http://192.0.2.1/", verdict], "failure_age": convert_seconds(45),
+        })
+    };
     let snapshot = json!({
         "instance": ([27; 8]),
         "listeners": {
@@ -66,6 +73,11 @@ fn create_snapshot() -> Snapshot {
             "chains": [[[36]]],
             "streams": Value::from_iter(streams),
         },
+        "additions": {
+            "backlog_file": 38,
+            "omissions": [[{"session": ([11; 16]), "number": 0}, [create_extent(39), create_extent(42)]]],
+            "services": [create_service("tcp", json!({"Ok": null})), create_service("udp", json!({"Err": "failed"}))],
+        },
     });
     serde_json::from_value(snapshot).unwrap()
 }
@@ -75,8 +87,23 @@ fn create_snapshot() -> Snapshot {
 fn the_encoding_changes_only_with_the_format_version() {
     let bytes = create_snapshot().encode().unwrap();
     let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
-    assert_eq!((FORMAT_VERSION, digest.as_str()), (1, "e59a49709f0f32bc"));
+    assert_eq!((FORMAT_VERSION, digest.as_str()), (2, "735aaf699ebd3f73"));
     assert_eq!(Snapshot::decode(&bytes).unwrap().encode().unwrap(), bytes);
+}
+
+#[test]
+fn the_format_of_release_0_5_is_read() {
+    let Snapshot {
+        instance,
+        listeners,
+        streams,
+        ..
+    } = create_snapshot();
+    let bytes = postcard::to_vec(&(1_u32, instance, listeners, streams)).unwrap();
+    let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
+    assert_eq!(digest, "e59a49709f0f32bc");
+    let encoded = Snapshot::decode(&bytes).unwrap().encode().unwrap();
+    assert!(encoded[1..].starts_with(&bytes[1..]));
 }
 
 #[test]
@@ -86,5 +113,5 @@ fn a_truncated_or_extended_snapshot_and_another_version_are_refused() {
     assert!(Snapshot::decode(&[&bytes[..], &[0]].concat()).is_err());
     bytes[0] += 1;
     let error = Snapshot::decode(&bytes).unwrap_err().to_string();
-    assert!(error.contains("has format 2"), "{error}");
+    assert!(error.contains("has format 3"), "{error}");
 }

@@ -157,6 +157,15 @@ impl Connector {
         })
     }
 
+    /// Like [`get_preference`](Self::get_preference), for a session that is here already. A probe's result
+    /// is needed only to attract one, so none leaves for a diverting connector while that is pending.
+    pub fn get_session_preference(&self, service: &Name, vehicle: &Vehicle) -> Option<Preference> {
+        let mut preference = self.get_preference(service, Some(vehicle))?;
+        preference.is_eligible |= self
+            .inspect_state(|state| state.probe_results.get(service.as_str()) != Some(&Some(false)));
+        Some(preference)
+    }
+
     pub fn set_listed(&self, is_listed: bool) {
         self.monitor
             .update_state(|state| state.is_unlisted = !is_listed);

@@ -98,7 +98,7 @@ impl ConnectorService {
     /// Whether a session that was requested without an index stays on `current`.
     pub fn keeps_session(&self, vehicle: &Vehicle, current: &Arc<Connector>) -> bool {
         let (connectors, name) = (self.list_connectors(), &self.config.name);
-        let preference = current.get_preference(name, Some(vehicle));
+        let preference = current.get_session_preference(name, vehicle);
         connectors.iter().any(|other| Arc::ptr_eq(other, current))
             && (connectors.iter())
                 .all(|other| other.get_preference(name, Some(vehicle)) <= preference)

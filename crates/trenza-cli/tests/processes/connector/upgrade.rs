@@ -1,5 +1,7 @@
 //! Streams continue exactly while SIGUSR2 replaces their connector's program.
 
+mod health;
+
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream, UdpSocket};
@@ -57,7 +59,7 @@ fn get_byte(offset: usize) -> u8 {
 }
 
 /// Writes until every buffer up to the reader is full, and returns the number of bytes.
-fn fill_buffers(mut socket: &TcpStream) -> usize {
+pub fn fill_buffers(mut socket: &TcpStream) -> usize {
     let timeout = Duration::from_millis(500);
     socket.set_write_timeout(Some(timeout)).unwrap();
     let mut length = 0;
@@ -71,7 +73,7 @@ fn fill_buffers(mut socket: &TcpStream) -> usize {
 }
 
 #[track_caller]
-fn assert_bytes_and_end(mut socket: &TcpStream, length: usize) {
+pub fn assert_bytes_and_end(mut socket: &TcpStream, length: usize) {
     let mut bytes = Vec::new();
     socket.read_to_end(&mut bytes).unwrap();
     assert_eq!(bytes.len(), length);

@@ -1,21 +1,26 @@
 //! An upgrade that is refused, fails, or is interrupted by a signal.
 
 use std::io::ErrorKind;
+use std::net::Shutdown;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread::sleep;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use toml::toml;
 use trenza_testbed::{Feed, FeedEnd, FeedRate, Node, Service, Testbed};
 
-use super::create_connector_testbed;
-use super::upgrade::{assert_complete_feeds, request_upgrade, start_busy_feeds, upgrade_connector};
+use super::upgrade::{
+    assert_bytes_and_end, assert_complete_feeds, fill_buffers, request_upgrade, start_busy_feeds,
+    upgrade_connector,
+};
+use super::{create_connector_testbed, start_connector_testbed};
 use crate::operations::{
     assert_delivery, assert_read_reset, assert_successful_exit, run_successfully, wait_until,
 };
+use crate::power_loss::Mount;
 use crate::support::PROGRAM;
 
 /// Another test's child could inherit a descriptor of this process, and cause ETXTBSY at the `execve`.
@@ -228,4 +233,69 @@ fn the_package_upgrades_in_place_unless_the_process_would_die_of_the_signal() {
     );
     assert_delivery(&connection.client, &connection.server);
     assert!(installation.connector().read_log().contains("upgrading"));
+}
+
+#[test]
+fn the_state_that_is_written_in_the_pause_omits_the_backlogs() {
+    let installation = Installation::start();
+    let connect = || installation.testbed.connect(0, Service::Records).unwrap();
+    let [upload, download] = [(); 2].map(|()| connect());
+    let backlogs = [
+        (&upload.client, &upload.server),
+        (&download.server, &download.client),
+    ]
+    .map(|(sender, receiver)| (sender, receiver, fill_buffers(sender)));
+    // The connector holds at least one window of 64 KiB for each.
+    sleep(Duration::from_secs(1));
+    let measure = r#"stat -Lc %s /proc/$$/fd/${TRENZA_INHERITED_STATE#*:} > "$0.length""#;
+    installation.install_script(":", measure);
+    upgrade_connector(&installation.testbed);
+    let text = std::fs::read_to_string(installation.path.with_extension("length")).unwrap();
+    let length: usize = text.trim().parse().unwrap();
+    assert!(length < 2 * 65_536, "the state has {length} bytes");
+    for (sender, receiver, length) in backlogs {
+        sender.shutdown(Shutdown::Write).unwrap();
+        assert_bytes_and_end(receiver, length);
+    }
+}
+
+#[test]
+fn more_workers_than_the_descriptors_allow_are_refused() {
+    let mut testbed = start_connector_testbed(1, 1);
+    let connection = testbed.connect(0, Service::Records).unwrap();
+    let connector = &mut testbed.connectors[0];
+    let id = Pid::from_child(&connector.process.as_ref().unwrap().0);
+    let [current, maximum] = [Some(200); 2];
+    prlimit(Some(id), Resource::Nofile, Rlimit { current, maximum }).unwrap();
+    for (workers, expected) in [(32, "cannot start 32 workers"), (12, "connector upgraded")] {
+        connector.merge_config(toml! { workers = workers }).unwrap();
+        request_upgrade(connector, expected);
+        assert_delivery(&connection.client, &connection.server);
+    }
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_upgrade_waits_for_a_frozen_state_disk_before_it_stops_serving() {
+    let mut testbed = create_connector_testbed(1, 1);
+    let _mount = Mount::create(&testbed.connectors[0].state_directory());
+    testbed.start().unwrap();
+    let (connection, connector) = (
+        testbed.connect(0, Service::Monitor).unwrap(),
+        &testbed.connectors[0],
+    );
+    // The script thaws the disk when its input closes, also if this process is killed.
+    let mut command = Command::new("sh");
+    let script = r#"fsfreeze -f "$0"; touch "$0.frozen"; cat; fsfreeze -u "$0""#;
+    command
+        .args(["-c", script])
+        .arg(connector.state_directory());
+    let mut freezer = command.stdin(Stdio::piped()).spawn().unwrap();
+    let mark = connector.state_directory().with_extension("state.frozen");
+    wait_until("the freeze", || mark.exists());
+    request_upgrade(connector, "has not answered");
+    assert_delivery(&connection.client, &connection.server);
+    freezer.wait().unwrap();
+    upgrade_connector(&testbed);
+    assert_delivery(&connection.client, &connection.server);
 }

@@ -62,7 +62,7 @@ async fn a_gateway_gets_the_states_and_notices_of_only_its_vehicles() {
         gateway.states.get_state(&subject, None).is_some()
     };
     let check = async {
-        let subscribe = |name: &String| gateway.subscribe_connection(Some(name), &connection);
+        let subscribe = |name: &String| gateway.subscribe_connection(name, &connection);
         let mut subscriptions = Vec::from_iter(names[1..].iter().map(subscribe));
         wait_until(|| names[1..].iter().all(has_state)).await;
         assert!(!has_state(&names[0]));

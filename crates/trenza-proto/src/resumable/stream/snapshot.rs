@@ -1,5 +1,6 @@
 //! Converts the accepting end of a stream to its [`StreamSnapshot`], and back.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +15,22 @@ impl<P> Stream<P> {
     /// Accepting end: records the stream for [`restore`](Self::restore). Only one of the original and
     /// the restored stream may be used afterwards.
     pub fn take_snapshot(&self, now: Instant) -> StreamSnapshot {
-        let mut unconfirmed = Vec::new();
-        (self.send).copy_range(self.send.start()..self.send.end(), &mut unconfirmed);
+        self.take_partial_snapshot(now, [0; 2])
+    }
+
+    /// The offsets of the bytes that a snapshot has for the sending and the receiving direction.
+    pub fn list_buffered_offsets(&self) -> [Range<u64>; 2] {
+        [
+            self.send.start()..self.send.end(),
+            self.receive.get_buffered_offsets(),
+        ]
+    }
+
+    /// Like [`take_snapshot`](Self::take_snapshot), but omits each direction's bytes before its offset in
+    /// `starts`, which may not exceed its end. See [`StreamSnapshot::insert_omitted_bytes`].
+    pub fn take_partial_snapshot(&self, now: Instant, starts: [u64; 2]) -> StreamSnapshot {
+        let (mut unconfirmed, start) = (Vec::new(), self.send.start().max(starts[0]));
+        (self.send).copy_range(start..self.send.end(), &mut unconfirmed);
         let end = (self.phase != Phase::Open).then_some(EndSnapshot {
             cause: match self.error {
                 None => EndCause::Close,
@@ -41,7 +56,7 @@ impl<P> Stream<P> {
             confirmed_position: self.send.confirmed_position(),
             datagram_ages: (self.backlog.as_ref())
                 .map_or_else(Vec::new, |each| each.list_ages(now)),
-            receive: self.receive.take_snapshot(),
+            receive: self.receive.take_snapshot(starts[1]),
             end,
             detached_duration: now - self.detached_since.unwrap_or(now),
             superseded_age: self.superseded_time.map(|time| now - time),
