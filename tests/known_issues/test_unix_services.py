@@ -1,0 +1,15 @@
+"""The limit of services on Unix sockets."""
+
+import pytest
+from entries import create_check, run_entry
+
+# fmt: off
+ENTRIES = [
+    create_check("unix_services.check_unix_service_reads_an_abort_as_an_error", "a Unix socket has no reset", strict=True),
+]
+# fmt: on
+
+
+@pytest.mark.parametrize("command", ENTRIES)
+def test_unix_services(command: list[str]) -> None:
+    run_entry(command)
