@@ -5,7 +5,6 @@ mod enrolment;
 mod recovery;
 mod status;
 
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
@@ -81,11 +80,7 @@ pub fn follow_agent_config(host: &Host, config: &AgentConfig) {
     host.update_options(|options| {
         if let Some(policy) = &mut options.policy {
             // The connections to a removed gateway must still be able to end.
-            for gateway in parse_gateways(&config.gateways) {
-                if !policy.gateways.contains(&gateway) {
-                    policy.gateways.push(gateway);
-                }
-            }
+            policy.gateway_ports.extend(list_gateway_ports(config));
             policy.uplinks = list_uplinks(config);
         }
     });
@@ -144,7 +139,7 @@ fn build_agent_options(config: &AgentConfig, tunnel: &AgentTunnel) -> HostOption
             table: tunnel.routing_table,
             priority: tunnel.rule_priority,
             uplinks: list_uplinks(config),
-            gateways: parse_gateways(&config.gateways),
+            gateway_ports: list_gateway_ports(config).collect(),
             user_id: rustix::process::geteuid().as_raw(),
         }),
     }
@@ -159,14 +154,8 @@ fn build_connector_options(tunnel: &ConnectorTunnel) -> HostOptions {
     }
 }
 
-fn parse_gateways(gateways: &[HostPort]) -> Vec<(Option<std::net::IpAddr>, u16)> {
-    Vec::from_iter(gateways.iter().filter_map(|gateway| {
-        let address = gateway.as_str().parse::<SocketAddr>().ok();
-        Some((
-            address.map(|address| address.ip().to_canonical()),
-            gateway.parse_port()?,
-        ))
-    }))
+fn list_gateway_ports(config: &AgentConfig) -> impl Iterator<Item = u16> {
+    config.gateways.iter().filter_map(HostPort::parse_port)
 }
 
 /// Gives `host` the networks of the certificate that the agent uses, which need not be the one in its files.

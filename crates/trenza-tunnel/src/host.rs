@@ -15,6 +15,7 @@ mod settings;
 mod tests;
 mod topology;
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
@@ -74,8 +75,8 @@ pub struct RoutingPolicy {
     pub priority: u32,
     /// What the outer packets are sent from.
     pub uplinks: Vec<Uplink>,
-    /// The address of each gateway, or `None` if it is looked up, and its UDP port.
-    pub gateways: Vec<(Option<IpAddr>, u16)>,
+    /// The UDP ports of the gateways.
+    pub gateway_ports: BTreeSet<u16>,
     /// The user whose outer packets and name lookups on an uplink bypass the tunnel.
     pub user_id: u32,
 }

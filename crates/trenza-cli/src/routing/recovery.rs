@@ -51,7 +51,7 @@ pub fn recover_options(path: &Path) -> Option<HostOptions> {
             .filter(|each| AgentTunnel::RULE_PRIORITIES.contains(each)))
         .unwrap_or(AgentTunnel::DEFAULT_RULE_PRIORITY),
         uplinks: uplinks.collect(),
-        gateways: Vec::new(),
+        gateway_ports: Default::default(),
         user_id: rustix::process::geteuid().as_raw(),
     };
     (!remote_networks.is_empty()).then(|| HostOptions {

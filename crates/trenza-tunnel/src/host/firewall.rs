@@ -158,7 +158,7 @@ fn list_own_packets(
 ) -> Vec<Vec<Condition>> {
     use Condition::*;
     let mut exemptions = Vec::new();
-    for port in BTreeSet::from_iter(policy.gateways.iter().map(|(_, port)| *port)) {
+    for port in policy.gateway_ports.iter().copied() {
         let owner = Owner(Some(policy.user_id));
         exemptions.push(vec![udp.clone(), DestinationPort(port), owner]);
     }

@@ -22,6 +22,7 @@ use netlink_packet_netfilter::{
 };
 use netlink_sys::Socket;
 use netlink_sys::protocols::NETLINK_NETFILTER;
+use rustix::net::sockopt::{set_socket_send_buffer_size, set_socket_send_buffer_size_force};
 use tokio::net::unix::pipe;
 
 use super::firewall::{Chain, Condition, FirewallRule, Verdict};
@@ -147,8 +148,9 @@ fn compute_comment(rules: &[FirewallRule]) -> Vec<u8> {
 /// Returns the replies before the first acknowledgment, error or end of a dump.
 fn send_request(request: &[u8]) -> io::Result<Vec<NetfilterMessage>> {
     let socket = Socket::new(NETLINK_NETFILTER)?;
-    // A transaction must fit the send buffer.
-    rustix::net::sockopt::set_socket_send_buffer_size(&socket, 2 * request.len())?;
+    // A transaction must fit the send buffer. Only a privilege outside any user namespace lifts `wmem_max`.
+    set_socket_send_buffer_size_force(&socket, request.len())
+        .or_else(|_| set_socket_send_buffer_size(&socket, request.len()))?;
     // The kernel has queued each reply when the preceding call returns, so a missing one is an error.
     socket.set_non_blocking(true)?;
     socket.send(request, 0)?;

@@ -467,22 +467,19 @@ fn list_exemptions(
             destination_port: Some(port),
             ..Selector::default()
         };
-        for (_, port) in &policy.gateways {
+        for port in &policy.gateway_ports {
             selectors.push(Selector {
                 protocol: Some(udp),
                 ..create_selector(*port)
             });
         }
-        if policy.gateways.iter().any(|(ip, _)| ip.is_none()) {
-            // Other programs' lookups can get this source if the tunnel has no other, or while an IPv6 route refuses.
-            // Only then is the user named, since `rp_filter` checks replies as root.
-            let is_shared =
-                family == Family::Ipv6 || tunnel_source.is_none_or(|source| source == ip);
-            selectors.push(Selector {
-                user_id: is_shared.then_some(policy.user_id),
-                ..create_selector(DNS_PORT)
-            });
-        }
+        // Other programs' lookups can get this source if the tunnel has no other, or while an IPv6 route refuses.
+        // Only then is the user named, since `rp_filter` checks replies as root.
+        let is_shared = family == Family::Ipv6 || tunnel_source.is_none_or(|source| source == ip);
+        selectors.push(Selector {
+            user_id: is_shared.then_some(policy.user_id),
+            ..create_selector(DNS_PORT)
+        });
     }
     selectors
 }

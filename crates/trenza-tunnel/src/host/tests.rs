@@ -29,7 +29,7 @@ mod namespaces {
         router
     }
 
-    fn create_options(routes: &[&str], gateway: Option<&str>) -> HostOptions {
+    fn create_options(routes: &[&str]) -> HostOptions {
         let parse = |texts: &[&str]| texts.iter().map(|text| text.parse().unwrap()).collect();
         HostOptions {
             interface: "trenza0".into(),
@@ -42,7 +42,7 @@ mod namespaces {
                     Uplink::Interface("wwan0".into()),
                     Uplink::Address([100, 64, 1, 2].into()),
                 ],
-                gateways: vec![(gateway.map(|text| text.parse().unwrap()), 4433)],
+                gateway_ports: [4433].into(),
                 user_id: 1234,
             }),
         }
@@ -89,7 +89,7 @@ mod namespaces {
     fn a_stopped_tunnel_refuses_its_traffic_until_it_is_unblocked() {
         let router = create_router();
         let initial = dump_tables(&router);
-        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"], Some("192.0.2.1"));
+        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"]);
         let queries = [
             "10.20.0.5",
             &format!("10.20.0.5 {FROM_LAN}"),
@@ -130,7 +130,7 @@ mod namespaces {
     fn outer_packets_and_lookups_bypass_a_default_route_under_strict_rp_filter() {
         let router = create_router();
         router.run_script("echo 1 > /proc/sys/net/ipv4/conf/all/rp_filter");
-        let _host = start_host(&router, &create_options(&["0.0.0.0/0", "::/0"], None));
+        let _host = start_host(&router, &create_options(&["0.0.0.0/0", "::/0"]));
         for (query, expected) in [
             ("192.0.2.1 oif wwan0", "via 100.64.0.1"),
             ("2001:db8:1::1 oif wwan0", "via 2001:db8::1"),
@@ -174,7 +174,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn an_uplinks_network_has_a_route_only_from_its_own_address() {
         let router = create_router();
-        let host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        let host = start_host(&router, &create_options(&["10.20.0.0/24"]));
         let query = format!("10.20.0.5 {FROM_LAN}");
         // A DHCP server's classless route, or a carrier's large network, attracts nothing.
         router
@@ -203,7 +203,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn packets_for_a_lan_that_is_down_do_not_follow_the_default_route() {
         let router = create_router();
-        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"]));
         router.run_script("ip link set lan0 down");
         expect_route(
             &router,
@@ -216,10 +216,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn whatever_another_program_removes_is_restored() {
         let router = create_router();
-        let host = start_host(
-            &router,
-            &create_options(&["10.20.0.0/24", "fd00:20::/64"], None),
-        );
+        let host = start_host(&router, &create_options(&["10.20.0.0/24", "fd00:20::/64"]));
         let expected = dump_tables(&router);
         for script in [
             "for priority in 7473 7470 7474; do ip rule del priority $priority; done",
@@ -249,7 +246,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn the_main_table_refuses_while_the_rules_are_missing() {
         let router = create_router();
-        let options = create_options(&["10.20.0.0/24"], Some("192.0.2.1"));
+        let options = create_options(&["10.20.0.0/24"]);
         router.enter(|| block_networks(&options)).unwrap();
         router.run_script("ip rule del priority 7473");
         expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "unreachable");
@@ -266,9 +263,9 @@ mod namespaces {
     }
 
     /// No process restores the rule, so the test sees the state between a flush and its repair.
-    fn assert_refusal_without_rules(network: &str, gateway: Option<&str>) {
+    fn assert_refusal_without_rules(network: &str) {
         let router = create_router();
-        let options = create_options(&[network], gateway);
+        let options = create_options(&[network]);
         router.enter(|| block_networks(&options)).unwrap();
         let query = format!("10.20.0.5 {FROM_LAN}");
         expect_route(&router, &query, REFUSED);
@@ -278,20 +275,14 @@ mod namespaces {
 
     #[test]
     #[ignore = "needs root"]
-    fn missing_rules_leak_nothing_if_a_gateway_has_a_host_name() {
-        assert_refusal_without_rules("10.20.0.0/24", None);
-    }
-
-    #[test]
-    #[ignore = "needs root"]
     fn missing_rules_leak_nothing_if_a_gateway_lies_in_the_routes() {
-        assert_refusal_without_rules("10.20.0.0/24", Some("10.20.0.3"));
+        assert_refusal_without_rules("10.20.0.0/24");
     }
 
     #[test]
     #[ignore = "needs root"]
     fn missing_rules_leak_nothing_if_the_default_route_is_tunnelled() {
-        assert_refusal_without_rules("0.0.0.0/0", None);
+        assert_refusal_without_rules("0.0.0.0/0");
     }
 
     #[test]
@@ -316,10 +307,7 @@ mod namespaces {
                     ip route add $prefix via 2001:db8::1; done
                 ip address add 10.20.0.130/25 dev wwan0; ip address add fd00:20::1:2/112 dev wwan0 nodad",
             );
-            let (initial, options) = (
-                dump_tables(&router),
-                create_options(&routes, Some("192.0.2.1")),
-            );
+            let (initial, options) = (dump_tables(&router), create_options(&routes));
             router.enter(|| block_networks(&options)).unwrap();
             expect_route(&router, "10.20.0.6 oif wwan0", "via 100.64.0.1");
             expect_route(&router, "fd00:20::6 oif wwan0", "via 2001:db8::1");
@@ -355,7 +343,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn other_programs_can_replace_the_default_routes_that_the_main_table_hides() {
         let router = create_router();
-        let _host = start_host(&router, &create_options(&["0.0.0.0/0", "::/0"], None));
+        let _host = start_host(&router, &create_options(&["0.0.0.0/0", "::/0"]));
         router.run_script(
             "ip route del default; ip route add default via 100.64.0.9
             ip -6 route del default; ip route add default via 2001:db8::9 dev wwan0",
@@ -370,7 +358,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn the_hosts_connections_stay_in_the_tunnel_when_an_uplink_gets_the_backends_network() {
         let router = create_router();
-        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"], None);
+        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"]);
         let _host = start_host(&router, &options);
         router.run_script(
             "ip address add 10.20.0.2/24 dev wwan0; ip address add fd00:20::2/64 dev wwan0 nodad",
@@ -390,7 +378,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn outer_packets_reach_a_gateway_in_a_network_that_the_main_table_refuses() {
         let router = create_router();
-        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"], None);
+        let options = create_options(&["10.20.0.0/24", "fd00:20::/64"]);
         let host = start_host(&router, &options);
         for (query, expected) in [
             ("10.20.0.3 oif wwan0", "via 100.64.0.1"),
@@ -436,7 +424,7 @@ mod namespaces {
     fn an_uplinks_network_takes_no_packets_from_the_lan() {
         let router = create_router();
         router.run_script("ip address add 10.20.0.2/24 dev wwan0");
-        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"]));
         assert_no_uplink_route(&router, &format!("10.20.0.5 {FROM_LAN}"));
     }
 
@@ -444,7 +432,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn an_uplinks_route_takes_no_packets_from_the_tunnel() {
         let router = create_router();
-        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"]));
         // A DHCP server's classless route, or a carrier's large network, covers the LAN.
         router.run_script("ip route add 10.0.0.0/8 via 100.64.0.1");
         let query = "10.64.0.18 from 10.20.0.5 iif trenza0";
@@ -462,7 +450,7 @@ mod namespaces {
             ip route add 192.168.7.0/24 via 10.64.0.19; ip route add fd00:77::/64 via fd00:64::3
             ip route add fd00:78::/64 via fe80::3 dev lan0",
         );
-        let options = create_options(&["0.0.0.0/0", "::/0"], None);
+        let options = create_options(&["0.0.0.0/0", "::/0"]);
         let host = start_host(&router, &options);
         for (query, expected) in [
             ("10.64.0.18 from 10.20.0.5", "dev lan0"),
@@ -492,7 +480,7 @@ mod namespaces {
         router.run_script(
             "ip address add 10.64.0.21/30 dev wwan1; ip address add 10.20.0.2/24 dev wwan1",
         );
-        let mut options = create_options(&["10.20.0.0/24"], None);
+        let mut options = create_options(&["10.20.0.0/24"]);
         options.policy.as_mut().unwrap().uplinks.pop();
         let _host = start_host(&router, &options);
         expect_route(&router, "10.64.0.22 from 10.20.0.5 iif trenza0", "dev lan0");
@@ -503,7 +491,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn an_uplink_can_share_the_lans_interface() {
         let router = create_router();
-        let mut options = create_options(&["10.20.0.0/24"], None);
+        let mut options = create_options(&["10.20.0.0/24"]);
         options.policy.as_mut().unwrap().uplinks = vec![Uplink::Interface("lan0".into())];
         let _host = start_host(&router, &options);
         expect_route(&router, "10.64.0.18 from 10.20.0.5 iif trenza0", "dev lan0");
@@ -515,7 +503,7 @@ mod namespaces {
         let router = create_router();
         // Multi-WAN managers select the LAN's uplink with such rules.
         router.run_script("ip rule add priority 1000 iif lan0 table 101");
-        let (initial, options) = (dump_tables(&router), create_options(&["0.0.0.0/0"], None));
+        let (initial, options) = (dump_tables(&router), create_options(&["0.0.0.0/0"]));
         let host = start_host(&router, &options);
         let installed = dump_tables(&router);
         let inbound = "10.64.0.18 from 10.20.0.5 iif trenza0";
@@ -551,10 +539,7 @@ mod namespaces {
     #[ignore = "needs root"]
     fn packets_from_the_tunnel_obey_refusing_routes_and_a_routes_mtu() {
         let router = create_router();
-        let _host = start_host(
-            &router,
-            &create_options(&["10.20.0.0/24", "fd00:20::/64"], None),
-        );
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24", "fd00:20::/64"]));
         for (device, source) in [("10.64.0.18", "10.20.0.5"), ("fd00:64::2", "fd00:20::5")] {
             let query = format!("{device} from {source} iif trenza0");
             for (route, expected) in [
@@ -577,7 +562,7 @@ mod namespaces {
         router.run_script(
             "ip route add 192.168.7.0/24 via 10.64.0.17; ip route replace default via 100.64.0.2 metric 1",
         );
-        let host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        let host = start_host(&router, &create_options(&["10.20.0.0/24"]));
         assert_eq!(host.get_status(), HostStatus::default());
         expect_route(
             &router,
@@ -594,8 +579,22 @@ mod namespaces {
             "ip address flush dev lan0; ip address add 172.17.0.1/16 dev wwan0-peer
             ip address add 192.168.1.1/28 dev lan0",
         );
-        let _host = start_host(&router, &create_options(&["10.20.0.0/24"], None));
+        let _host = start_host(&router, &create_options(&["10.20.0.0/24"]));
         expect_route(&router, "10.20.0.5", "src 192.168.1.1");
+    }
+
+    #[test]
+    #[ignore = "needs root"]
+    fn the_firewall_holds_the_most_networks_beside_many_routes_of_the_lan() {
+        let router = create_router();
+        router.run_script(
+            "for index in $(seq 0 999); do echo route add 10.$((index / 250)).$((index % 250)).0/24 via 10.64.0.19; done | ip -batch -",
+        );
+        let mut options = create_options(&["10.0.0.0/8"]);
+        let networks =
+            (1..256).map(|index| format!("fd00:20:{index}::/64").parse::<IpNet>().unwrap());
+        options.remote_networks.extend(networks);
+        assert_eq!(start_host(&router, &options).get_status().error, None);
     }
 
     #[test]
@@ -604,7 +603,7 @@ mod namespaces {
         let router = create_router();
         let options = HostOptions {
             policy: None,
-            ..create_options(&["10.128.0.0/10", "fd00:65::/32"], None)
+            ..create_options(&["10.128.0.0/10", "fd00:65::/32"])
         };
         let host = start_host(&router, &options);
         router.run_script(
@@ -633,7 +632,7 @@ mod namespaces {
             ip rule add priority 3 fwmark 1 unreachable; ip -6 rule add priority 4 table 101
             ip rule add priority 1001 iif lan0 table 101",
         );
-        let mut options = create_options(&["10.20.0.0/24"], None);
+        let mut options = create_options(&["10.20.0.0/24"]);
         options.policy.as_mut().unwrap().priority = 747;
         let host = start_host(&router, &options);
         expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev trenza0");
@@ -647,11 +646,8 @@ mod namespaces {
     #[ignore = "needs root"]
     fn a_restart_with_other_routes_releases_the_old_ones_and_adds_a_lone_address() {
         let router = create_router();
-        drop(start_host(
-            &router,
-            &create_options(&["10.20.0.0/24"], Some("192.0.2.1")),
-        ));
-        let mut options = create_options(&["10.21.0.0/24", "fd00:21::/64"], Some("192.0.2.1"));
+        drop(start_host(&router, &create_options(&["10.20.0.0/24"])));
+        let mut options = create_options(&["10.21.0.0/24", "fd00:21::/64"]);
         options.local_networks = vec![
             "10.64.1.1/32".parse().unwrap(),
             "fd00:65::1/128".parse().unwrap(),
@@ -681,7 +677,7 @@ mod namespaces {
         router.run_script("echo 0 > /proc/sys/net/ipv4/ip_forward");
         let options = HostOptions {
             policy: None,
-            ..create_options(&["10.128.0.0/10"], None)
+            ..create_options(&["10.128.0.0/10"])
         };
         let first = start_host(&router, &options);
         let _second = start_host(
@@ -706,10 +702,7 @@ mod namespaces {
     fn a_route_that_fails_at_the_start_is_named_and_retried() {
         let router = create_router();
         router.run_script("echo 1 > /proc/sys/net/ipv6/conf/default/disable_ipv6");
-        let host = start_host(
-            &router,
-            &create_options(&["10.20.0.0/24", "fd00:20::/64"], None),
-        );
+        let host = start_host(&router, &create_options(&["10.20.0.0/24", "fd00:20::/64"]));
         let status = host.get_status();
         assert!(status.error.unwrap().contains("fd00:20::/64"));
         assert!(

@@ -144,11 +144,15 @@ fn a_vehicle_enrols_at_a_server_in_its_routes_that_no_tunnel_reaches() {
     let mut network = Network::new(1, 1, 1, Table::new());
     let script = "trenza cert serve --listen 10.20.0.3:8443";
     let _server = network.internet.spawn_server("server", 8443, script);
+    let script =
+        "dnsmasq -d -C /dev/null --no-resolv --no-hosts --host-record=server.test,10.20.0.3";
+    let _dns = network.internet.spawn_server("dns", 53, script);
     let enrol = |network: &Network| {
         (network.internet)
             .run("trenza cert token --name vehicle-0 --network 10.64.0.16/28 > token");
         (network.vehicles[0].router).run(
-            "trenza enroll --config vehicle-0.toml --url https://10.20.0.3:8443 --token-file token --replace",
+            "echo nameserver 10.20.0.3 > resolv.conf; mount --bind resolv.conf /etc/resolv.conf
+            trenza enroll --config vehicle-0.toml --url https://server.test:8443 --token-file token --replace",
         );
     };
     // As at boot, the uplinks get their routes only after the block.
