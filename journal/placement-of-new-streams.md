@@ -18,13 +18,14 @@ The endpoint has a second event, `Superseded`: a new connection would be better,
 | A direct TCP connection | Stays | Stays |
 | A direct UDP flow | Stays, and keeps its source port | Moves |
 | An upload of one part | Stays | Starts again |
-| A longer upload | Resumes on another gateway of the same site, once its attempt has saved a part | Resumes |
+| A longer upload | Resumes on another gateway of the same site, once its attempt has saved a part. If that lacks the parts, it returns | Resumes |
 
 | Option | Result |
 | --- | --- |
 | Always movable, with `Draining` alone | Not built. Each renewal would change the source ports of UDP flows and interrupt uploads, and direct connections refuse a draining gateway, so they would wait for each handshake |
 | `Draining` twice, with a cause | Not built. Programs on the library dial at each such event |
 | Moving an upload to any better gateway | Not built. Sites may have separate stores, so it would start again from its first byte |
+| Taking one site for one store | Built first. An independent check, by a model, gave two gateways their own stores, and a file of 90 MiB was sent 1.55 times. The old connection is now kept until the new gateway has named its offset |
 | Moving an upload at once | Not built. Below a feed, a part can take minutes, and moves every 10 to 40 s would let none be saved |
 | Moving an upload when its forward returns to a primary whose store had failed | Not built. That return is a guess, and each wrong one would interrupt the upload |
 | `Superseded` for a `realtime` connection whose gateway is too slow | Not kept. By the routing rules, its feeds would prefer the slow gateway again until the handshake ends, so it drains as before |

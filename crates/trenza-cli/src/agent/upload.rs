@@ -1,5 +1,6 @@
 //! Relays uploads from the control socket and the spool to a gateway.
 
+mod moves;
 mod rounds;
 
 use std::convert::Infallible;
@@ -12,7 +13,7 @@ use futures_util::FutureExt;
 use tokio::io::{AsyncBufReadExt, BufReader, Interest};
 use tokio::net::UnixStream;
 use tokio::net::unix::{ReadHalf, WriteHalf};
-use tokio::sync::{Mutex, Notify, Semaphore};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::timeout;
 use tracing::{debug, warn};
 use trenza::{Connection, SendStream, WriteError};
@@ -22,6 +23,7 @@ use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, w
 use trenza_wire::status::UploadStatus;
 use trenza_wire::upload::{FailureKind, Manifest, Reply};
 
+use self::moves::{Departure, PendingMoves};
 use self::rounds::RetryRounds;
 use super::dialer::{Dialer, Lease};
 
@@ -41,6 +43,10 @@ const MOVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// gateway is tried without the sender's backoff.
 const MAX_EARLY_FAILURE_LENGTH: u64 = 64 << 10;
 
+#[derive(Debug, thiserror::Error)]
+#[error("the gateway lacks parts that the previous one has saved")]
+struct MissingParts;
+
 pub struct UploadRelay {
     /// `None` if no link carries the bulk class.
     dialer: Option<Arc<Dialer>>,
@@ -49,6 +55,7 @@ pub struct UploadRelay {
     small_file_budget: Semaphore,
     counters: UploadCounters,
     rounds: RetryRounds,
+    moves: PendingMoves,
 }
 
 impl UploadRelay {
@@ -59,6 +66,7 @@ impl UploadRelay {
             small_file_budget: Semaphore::new(AGENT_BUFFER_BUDGET),
             counters: UploadCounters::default(),
             rounds: RetryRounds::default(),
+            moves: PendingMoves::default(),
         }
     }
 
@@ -116,21 +124,22 @@ impl UploadRelay {
             false => &self.small_file_budget,
         };
         let cost = compute_buffer_cost(manifest.size);
+        let hash = manifest.sha256;
+        let mut departure = self.moves.take_departure(&hash);
         let permit = run_while_connected(client, budget.acquire_many(cost)).await??;
-        let lease = run_while_connected(client, dialer.acquire()).await??;
-        let (id, hash, saved_part) = (lease.connection.id(), manifest.sha256, Notify::new());
-        // A file of one part ends where it is. Another saves a part first, so that no series of moves starves it.
-        let wait_for_move = async {
-            saved_part.notified().await;
-            dialer.report_success(id);
-            dialer.wait_for_better_gateway(&lease).await;
-        };
-        let (mut reply, sent_length) = tokio::select! {
-            result = relay_on(&lease, manifest, client, &saved_part) => result?,
-            // Resuming on the next node lets a draining one exit.
-            () = dialer.wait_for_eviction(&lease) => bail!("moving to another gateway"),
-            () = wait_for_move => bail!("moving to a better gateway"),
-        };
+        let mut lease = run_while_connected(client, dialer.acquire()).await??;
+        let target = (&lease, &mut departure, true);
+        let mut result = (self.relay_until_move(dialer, target, manifest.clone(), client)).await;
+        if let Some(departure) = departure
+            && result
+                .as_ref()
+                .is_err_and(|error| error.is::<MissingParts>())
+        {
+            lease = departure.lease;
+            result =
+                (self.relay_until_move(dialer, (&lease, &mut None, false), manifest, client)).await;
+        }
+        let ((mut reply, sent_length), id) = (result?, lease.connection.id());
         match &mut reply {
             Reply::Saved { .. } => dialer.report_success(id),
             // The failure may be this node's own, such as a lost mount.
@@ -153,6 +162,34 @@ impl UploadRelay {
             _ => {}
         }
         Ok(reply)
+    }
+
+    /// Like [`relay_on`], but ends once the upload should leave the gateway. That is only at an eviction
+    /// unless it `may_move`.
+    async fn relay_until_move(
+        &self,
+        dialer: &Dialer,
+        (lease, departure, may_move): (&Lease, &mut Option<Departure>, bool),
+        manifest: Manifest,
+        client: &mut UnixStream,
+    ) -> Result<(Reply, u64)> {
+        let (hash, (saved_bytes, mut saved_parts)) = (manifest.sha256, watch::channel(0));
+        // A file of one part ends where it is. Another saves a part first, so that no series of moves starves it.
+        let wait_for_move = async {
+            let _ = saved_parts.changed().await;
+            dialer.report_success(lease.connection.id());
+            dialer.wait_for_better_gateway(lease).await;
+        };
+        tokio::select! {
+            result = relay_on(lease, manifest, client, departure, &saved_bytes) => result,
+            // Resuming on the next node lets a draining one exit.
+            () = dialer.wait_for_eviction(lease) => bail!("moving to another gateway"),
+            () = wait_for_move, if may_move => {
+                let (lease, saved_bytes) = (lease.clone(), *saved_bytes.borrow());
+                self.moves.record_departure(hash, Departure { lease, saved_bytes });
+                bail!("moving to a better gateway")
+            }
+        }
     }
 }
 
@@ -194,12 +231,15 @@ async fn copy_content(
     }
 }
 
-/// Returns the final reply, and how many bytes the gateway had acknowledged by then.
+/// Returns the final reply, and how many bytes the gateway had acknowledged by then. `saved_bytes` gets the
+/// gateway's total after each part. Fails with [`MissingParts`], before it uses `client`, if the upload
+/// would resume before the parts of `departure`, which it otherwise drops.
 async fn relay_on(
     lease: &Lease,
     manifest: Manifest,
     client: &mut UnixStream,
-    saved_part: &Notify,
+    departure: &mut Option<Departure>,
+    saved_bytes: &watch::Sender<u64>,
 ) -> Result<(Reply, u64)> {
     let start_offset = (!manifest.has_several_parts()).then_some(0);
     let size = manifest.size;
@@ -263,11 +303,16 @@ async fn relay_on(
         loop {
             let reply = read_message(&mut receive, MAX_MESSAGE_LENGTH).await;
             match reply.context("the stream to the gateway failed")? {
-                Reply::Progress { saved_bytes, .. } => {
+                Reply::Progress {
+                    saved_bytes: offset,
+                    ..
+                } => {
                     let mut progress = progress.lock().await;
-                    progress.write_saved(saved_bytes).await?;
-                    if progress.start_offset < Some(saved_bytes) {
-                        saved_part.notify_one();
+                    departure.take_if(|each| offset >= each.saved_bytes);
+                    ensure!(departure.is_none(), MissingParts);
+                    progress.write_saved(offset).await?;
+                    if progress.start_offset < Some(offset) {
+                        saved_bytes.send_replace(offset);
                     }
                 }
                 reply => return anyhow::Ok(reply),

@@ -130,6 +130,26 @@ fn a_large_upload_moves_to_a_better_gateway_and_a_udp_flow_stays_until_the_drain
 }
 
 #[test]
+fn a_large_upload_returns_from_a_better_gateway_that_has_another_store() {
+    let mut testbed = create_clean_testbed(2, 1, 8);
+    (testbed.gateways[1].merge_config(toml! { upload_store = "other" })).unwrap();
+    let [old, new] = [0, 1].map(|index| testbed.network.relay.routes()[index].listen);
+    set_gateways(&mut testbed, [old]);
+    testbed.start().unwrap();
+    let _upload = start_long_upload(&testbed, 0);
+    set_gateways(&mut testbed, [new]);
+    testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    for gateway in &testbed.gateways {
+        wait_for_status(gateway, "/uploads/failed_attempt_count", 1);
+    }
+    let byte_count = get_received_bytes(&testbed.gateways[0]);
+    wait_until("further parts at the first gateway", || {
+        get_received_bytes(&testbed.gateways[0]) > byte_count + 3 * MIB
+    });
+    assert!(get_received_bytes(&testbed.gateways[1]) < MIB);
+}
+
+#[test]
 #[ignore = "takes 70 s"]
 fn uploads_and_new_connections_return_to_a_restarted_gateway_once() {
     let mut testbed = create_clean_testbed(2, 1, 4);
