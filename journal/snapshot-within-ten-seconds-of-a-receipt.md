@@ -16,6 +16,7 @@
 | Other uploads during the syncs | They read a published copy of the state | They would wait for its lock at each access |
 
 The record is now written so often that it would have overwritten a concurrent `trenza store adopt`, so an update never replaces a later pin.
+The first form compared that pin with the new record instead of the loaded one. An independent check, by a model, found that a gateway could then not change to a store of a lower epoch (`a_gateway_can_change_to_a_store_of_a_lower_epoch`).
 
 **Cost.** Two more syncs in the latency of each receipt, one of them on the state disk. A gateway whose state disk fails now refuses uploads at once, as it did after its next start.
 With four vehicles and 2,000 files of 2 kB on three cores of a busy machine, alternating runs saved 1,375, 477 and 372 files a second before, and 740, 503 and 386 after. One `trenza send` took 23, 26 and 54 ms before, and 31, 35 and 47 ms after.

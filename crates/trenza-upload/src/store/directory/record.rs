@@ -149,9 +149,9 @@ impl StoreRecord {
             && stored_generation.is_none_or(|generation| generation >= self.generation))
     }
 
-    /// Like [`Self::write`], for a gateway: it never replaces the pin of a later `trenza store` command.
+    /// Like [`Self::write`], for a gateway: it replaces no pin that `trenza store` has written since `previous`.
     /// A change of the generation alone takes one sync.
-    pub fn update(&self, state_directory: &Path) -> Result<()> {
+    pub fn update(&self, previous: &Self, state_directory: &Path) -> Result<()> {
         let mut content = Vec::new();
         if let Ok(mut file) = open_path(&state_directory.join(RECORD_NAME), OFlags::RDWR)
             && file.read_to_end(&mut content).is_ok()
@@ -159,7 +159,7 @@ impl StoreRecord {
             && let (Some(stored_pin), Some(pin)) = (&mut stored.pin, &self.pin)
         {
             ensure!(
-                !self.precedes(stored_pin),
+                !previous.precedes(stored_pin),
                 "`trenza store` has just replaced the store"
             );
             stored_pin.generation = pin.generation;

@@ -323,7 +323,7 @@ impl StoreRoot {
             !self.is_retired.load(Relaxed),
             "it was replaced during a blocked call"
         );
-        new_record.update(&self.state_directory)?;
+        new_record.update(record, &self.state_directory)?;
         self.claims.set_own_claims(new_record.list_claims());
         *record = new_record;
         Ok(())

@@ -251,3 +251,15 @@ fn a_snapshot_from_before_a_receipt_is_refused_after_an_immediate_crash() {
     testbed.start().unwrap();
     assert_upload_refused(&testbed, "an earlier state");
 }
+
+#[test]
+fn a_gateway_can_change_to_a_store_of_a_lower_epoch() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    run_store_command(&testbed.gateways[0], "init");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "first");
+    (testbed.gateways[0].merge_config(toml::toml! { upload_store = "other" })).unwrap();
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "second");
+    run_shell(&testbed, "test -f other/ambulance-001/second");
+}
