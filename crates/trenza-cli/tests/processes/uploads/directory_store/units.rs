@@ -143,7 +143,14 @@ fn each_unit_can_write_to_its_configured_directories() {
 
 #[test]
 fn a_unit_does_not_depend_on_its_state_disk_or_on_a_path_that_fails() {
-    let script = "echo '/dev/sdb /var/lib/trenza-agent xfs nofail' > /etc/fstab";
+    let script = "mkdir -p /etc/systemd/system lib/trenza-gateway
+        echo Where=/var/lib/trenza-gateway > /etc/systemd/system/state.mount";
+    let drop_in = generate_drop_in("-Urm", "gateway", script);
+    assert!(
+        drop_in.contains("\nStateDirectory=\n") && !drop_in.contains("-/var/lib"),
+        "{drop_in}"
+    );
+    let script = "mkdir -p lib/trenza-agent; mount -t tmpfs tmpfs lib/trenza-agent";
     for role in ["agent", "spool"] {
         let drop_in = generate_drop_in("-Urm", role, script);
         let expected = "\nStateDirectory=\nReadWritePaths=\"-/var/lib/trenza-agent\"\n";
