@@ -14,7 +14,8 @@
 Before each start, `trenza-prepare@.service` computes the unit's settings again, and reloads systemd if they differ. An `ExecStartPre=+` was tried first, but systemd applies `ReadWritePaths=` even to that. Granting every path after the start, as for the store, was rejected: a process needs its state directory at once.
 
 The first form also made the bare mount point of an absent state disk writable. An independent check, by a model, got receipts from the packaged store in it. It now stays read-only.
+The same check locked a vehicle out with a disk that mounted after 15 s, since the agent never read its renewed certificate. A late mount now restarts the unit (`a_state_disk_that_mounts_late_restarts_the_unit`).
 
-**Cost.** That command at each start, and up to 2 s more with a blocked spool. A state disk that mounts later than 5 s is not used at that start.
+**Cost.** That command at each start, and up to 2 s more with a blocked spool. A state disk that mounts later than 5 s costs one restart.
 
 **Test.** `a_start_reloads_the_units_if_the_generator_has_missed_a_mount_or_a_tunnel`, `a_unit_does_not_depend_on_its_state_disk_or_on_a_path_that_fails`, `a_spool_in_a_temporary_directory_is_not_hidden`.

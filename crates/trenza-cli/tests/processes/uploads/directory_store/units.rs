@@ -295,3 +295,18 @@ fn the_disk_of_a_spool_without_a_drop_in_is_unmounted_after_the_last_sync() {
         );
     }
 }
+
+#[test]
+fn a_state_disk_that_mounts_late_restarts_the_unit() {
+    let script = r#"for path in /etc /run /var; do mount -t tmpfs tmpfs $path; done
+        state=/var/lib/trenza-agent; mkdir -p $state; echo "/dev/sdb $state ext4 nofail" > /etc/fstab
+        ln -s /bin/echo /var/systemctl; ln -s /bin/echo /var/systemd-run; PATH=/var:$PATH
+        "$0" /run/systemd/generator
+        arguments=$("$0" --prepare agent | grep -o -- '--wait-for-state.*')
+        "$0" $arguments & sleep 1; echo mounting; mount -t tmpfs tmpfs $state; wait"#;
+    let mut command = Command::new("unshare");
+    command.args(["-Urm", "sh", "-ec", script]);
+    command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator"));
+    let expected = "mounting\n--no-block try-restart trenza-agent.service";
+    assert_eq!(run_successfully(&mut command).trim(), expected);
+}
