@@ -24,7 +24,8 @@ A revocation adds the entry "this name, below this generation", chosen above the
 
 The entries have the form of serial numbers. Everything that keeps, merges and distributes lists therefore keeps them too, also in release 0.5 and OpenSSL. Recorded certificates are still listed by their own numbers, for peers of 0.5.
 
-An entry binds only below the authority that signed it, so every authority whose key is present signs it. The server refuses a renewal on any authority's entry, except a revoked intermediate's.
+An entry binds only below the authority that signed it, so every authority whose key is present signs it. The server refuses a renewal or a token on an entry of its present root, or of an unrevoked intermediate below that.
+Another authority's entry reaches only its own certificates and their recorded renewals. [At first it reached every certificate of the name](replaced-authority-revoked-new-certificates.md).
 
 ## Cost and limits
 

@@ -6,7 +6,7 @@
 
 **Cause.** The new directory could not revoke the old certificate, and barred nothing else.
 
-**Fix.** The server refuses a [lineage](revocation-by-lineage.md) that any of its lists revokes, whoever signed the certificate. A revocation is saved even if the command then fails for an earlier authority's certificates.
+**Fix.** The server refuses a [lineage](revocation-by-lineage.md) that its present authority has revoked, whoever signed the certificate. A revocation is saved even if the command then fails for an earlier authority's certificates.
 
 **Cost.** None.
 

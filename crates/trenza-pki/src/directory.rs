@@ -30,7 +30,7 @@ use crate::files::{
     read_certificate, read_lists, read_text,
 };
 use crate::grants::Assignment;
-use crate::inventory::{INTERMEDIATE_DIRECTORY, RevokedSet, list_ancestry};
+use crate::inventory::{Bars, INTERMEDIATE_DIRECTORY, RevokedSet, list_ancestry};
 use crate::networks::{encode_uri, overlaps, validate_networks};
 use crate::signers::{Issuer, Signers};
 use crate::{Change, Error, Record};
@@ -176,7 +176,10 @@ impl AuthorityDirectory {
         let period = compute_validity(&own, &assignment, request.validity)?;
         // A damaged list must not prevent a gateway's renewal.
         let revoked = RevokedSet::read(&self.get_list_path()).unwrap_or_default();
-        let uris = list_uris(&assignment, &Lineage::new(revoked.compute_generation(name)));
+        let uris = list_uris(
+            &assignment,
+            &Lineage::new(self.select_bars(&revoked)?.compute_generation(name)),
+        );
         let issued = (issuer.authority).issue_with_uris(request.role, name, period, &uris)?;
 
         let mut change = Change::default();
@@ -374,6 +377,10 @@ impl AuthorityDirectory {
 
     pub(crate) fn load_signers(&self) -> Result<Signers, Error> {
         Signers::load(&self.path, self.root_key.clone())
+    }
+
+    fn select_bars<'a>(&self, revoked: &'a RevokedSet) -> Result<Bars<'a>, Error> {
+        Ok(revoked.select_bars(&self.load_signers()?.list_own_certificates()))
     }
 
     pub(crate) fn load_issuer(&self) -> Result<Issuer, Error> {

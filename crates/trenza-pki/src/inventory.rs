@@ -48,6 +48,8 @@ pub struct Record {
     pub renewal_time: Option<UnixTime>,
     /// Whether the lists have its own serial number.
     pub(crate) is_listed: bool,
+    /// Whether they have that or its lineage. Unlike an intermediate authority's revocation, this passes to renewals.
+    pub(crate) bars_renewals: bool,
     pub(crate) lineage: Lineage,
 }
 
@@ -103,29 +105,41 @@ impl RevokedSet {
         })
     }
 
-    /// Whether any of the directory's authorities has revoked `lineage`, although peers may still accept
-    /// a certificate of it that another has signed.
-    pub fn bars_lineage(&self, name: &str, lineage: &Lineage) -> bool {
-        (self.lineages.values()).any(|each| each.revokes_lineage(name, lineage))
+    /// The entries by lineage that `own_authorities` have signed.
+    pub fn select_bars(&self, own_authorities: &[CertificateDer<'_>]) -> Bars<'_> {
+        let parsed = (own_authorities.iter()).flat_map(|der| X509Certificate::from_der(der));
+        Bars(Vec::from_iter(parsed.filter_map(|(_, each)| {
+            self.lineages.get(each.subject().as_raw())
+        })))
     }
 
-    /// The first generation of `name` that no authority has revoked.
+    /// Whether an authority of the chain of `identity` has revoked `lineage`.
+    fn revokes_lineage(&self, identity: &PeerIdentity, lineage: &Lineage) -> bool {
+        let parsed = (identity.certificates.iter()).flat_map(|der| X509Certificate::from_der(der));
+        (parsed.filter_map(|(_, parsed)| self.lineages.get(parsed.issuer().as_raw())))
+            .any(|each| each.revokes_lineage(identity.name(), lineage))
+    }
+}
+
+/// The lineages that the present root and its intermediate authorities have revoked. The directory issues
+/// nothing for them, whoever has signed their certificates. A replaced authority has no such say.
+#[derive(Default)]
+pub(crate) struct Bars<'a>(Vec<&'a LineageRevocations>);
+
+impl Bars<'_> {
+    pub fn covers_lineage(&self, name: &str, lineage: &Lineage) -> bool {
+        (self.0.iter()).any(|each| each.revokes_lineage(name, lineage))
+    }
+
+    /// The first generation of `name` that is not revoked.
     pub fn get_min_generation(&self, name: &str) -> u64 {
-        let generations = self.lineages.values();
-        (generations.map(|each| each.get_min_generation(name))).fold(0, u64::max)
+        (self.0.iter().map(|each| each.get_min_generation(name))).fold(0, u64::max)
     }
 
     /// The generation of an operator's grant for `name`, which follows the revocations whatever their clocks.
     pub fn compute_generation(&self, name: &str) -> u64 {
         let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
         (now.as_micros() as u64).max(self.get_min_generation(name))
-    }
-
-    fn revokes_chain(&self, identity: &PeerIdentity, lineage: &Lineage) -> bool {
-        let parsed = (identity.certificates.iter()).flat_map(|der| X509Certificate::from_der(der));
-        (identity.certificates.iter()).any(|der| self.lists_certificate(der))
-            || (parsed.filter_map(|(_, parsed)| self.lineages.get(parsed.issuer().as_raw())))
-                .any(|each| each.revokes_lineage(identity.name(), lineage))
     }
 }
 
@@ -147,6 +161,8 @@ impl Record {
             .next()
             .and_then(|line| line.strip_prefix(ORIGIN_PREFIX)?.split_once(' '));
         let renewal_time_s = origin.and_then(|(_, time)| time.parse().ok());
+        let is_listed = revoked.lists_certificate(certificate);
+        let bars_renewals = is_listed || revoked.revokes_lineage(&identity, &lineage);
         Ok(Self {
             obtained_with: origin.map(|(serial_number, _)| serial_number.to_owned()),
             renewal_time: renewal_time_s
@@ -158,8 +174,10 @@ impl Record {
             serial_number: format!("{:X}", parsed.serial),
             not_before: identity.find_not_before(),
             not_after: identity.not_after,
-            is_revoked: revoked.revokes_chain(&identity, &lineage),
-            is_listed: revoked.lists_certificate(certificate),
+            is_revoked: bars_renewals
+                || (identity.certificates.iter()).any(|der| revoked.lists_certificate(der)),
+            is_listed,
+            bars_renewals,
             lineage,
         })
     }

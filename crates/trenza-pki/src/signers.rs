@@ -148,6 +148,17 @@ impl Signers {
         })
     }
 
+    /// The root, and the intermediate authorities below it.
+    pub fn list_own_certificates(&self) -> Vec<CertificateDer<'static>> {
+        let own = self
+            .intermediates
+            .iter()
+            .map(|(_, authority)| authority.certificate());
+        let lost =
+            (self.lost_intermediates.iter()).filter(|each| is_issuer(&self.anchors[0], each));
+        Vec::from_iter(self.anchors[..1].iter().chain(own).chain(lost).cloned())
+    }
+
     pub fn list_intermediate_certificates(&self) -> Vec<CertificateDer<'static>> {
         let own = self.intermediates.iter().map(|(_, authority)| authority);
         let certificates = own

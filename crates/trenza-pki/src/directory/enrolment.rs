@@ -24,7 +24,7 @@ use crate::grants::{
     Assignment, LateRenewal, RENEWAL_DIRECTORY, RenewalGrant, TOKEN_DIRECTORY, TokenGrant,
     list_grants, read_grant,
 };
-use crate::inventory::{RevokedSet, encode_origin, find_serial_number, list_ancestry};
+use crate::inventory::{Bars, RevokedSet, encode_origin, find_serial_number, list_ancestry};
 use crate::signers::is_issuer;
 use crate::{Change, Denial, Error, NetworkClaim, Record, Token};
 
@@ -74,7 +74,7 @@ impl AuthorityDirectory {
         let revoked = RevokedSet::read(&self.get_list_path())?;
         let own = self.read_own_records(name, &revoked)?;
         let grant = TokenGrant {
-            generation: Some(revoked.compute_generation(name)),
+            generation: Some(self.select_bars(&revoked)?.compute_generation(name)),
             assignment: self.assign_networks(name, request.networks.clone(), &own)?,
             name: name.clone(),
             expiry_s: UnixTime::now()
@@ -156,8 +156,8 @@ impl AuthorityDirectory {
         let _lock = self.lock_name(&grant.name)?;
         let (record_id, mut change) = (token.compute_id(), Change::default());
         // A restore brings back the tokens that a revocation has withdrawn.
-        let min_generation =
-            RevokedSet::read(&self.get_list_path())?.get_min_generation(&grant.name);
+        let revoked = RevokedSet::read(&self.get_list_path())?;
+        let min_generation = self.select_bars(&revoked)?.get_min_generation(&grant.name);
         if grant.generation.unwrap_or(0) < min_generation {
             return Err(Denial::UnknownToken.into());
         }
@@ -178,7 +178,7 @@ impl AuthorityDirectory {
             assignment: grant.assignment,
             lineage: Lineage::new(
                 (grant.generation)
-                    .unwrap_or_else(|| RevokedSet::default().compute_generation(&grant.name)),
+                    .unwrap_or_else(|| Bars::default().compute_generation(&grant.name)),
             ),
             record_id,
             obtained_with: None,
@@ -204,7 +204,8 @@ impl AuthorityDirectory {
         let revoked = RevokedSet::read(&self.get_list_path())?;
         let own = self.read_own_records(name, &revoked)?;
         let grant = self.read_renewal_grant(name)?;
-        if revoked.bars_lineage(name, &lineage) || has_revoked_origin(&serial_number, &own, &grant)
+        if self.select_bars(&revoked)?.covers_lineage(name, &lineage)
+            || has_revoked_origin(&serial_number, &own, &grant)
         {
             return Err(Denial::Certificate(rustls::CertificateError::Revoked.into()).into());
         }
@@ -458,6 +459,6 @@ fn has_revoked_origin(serial_number: &str, own: &[Record], grant: &RenewalGrant)
     };
     is_barred(serial_number)
         || list_ancestry(serial_number, own).any(|record| {
-            record.is_listed || record.obtained_with.as_deref().is_some_and(is_barred)
+            record.bars_renewals || record.obtained_with.as_deref().is_some_and(is_barred)
         })
 }

@@ -74,11 +74,11 @@ impl AuthorityDirectory {
     fn revoke_descendants(&self, lists: &mut Lists) -> Result<(), Error> {
         let revoked = RevokedSet::from_lists(lists, &self.get_list_path())?;
         let records = Vec::from_iter(self.list_with(&revoked)?.into_iter().flatten());
-        let mut certificates = Vec::new();
+        let (bars, mut certificates) = (self.select_bars(&revoked)?, Vec::new());
         for own in records.chunk_by(|left, right| left.name == right.name) {
             for record in own.iter().filter(|record| !record.is_listed) {
-                if revoked.bars_lineage(&record.name, &record.lineage)
-                    || list_ancestry(&record.serial_number, own).any(|each| each.is_listed)
+                if bars.covers_lineage(&record.name, &record.lineage)
+                    || list_ancestry(&record.serial_number, own).any(|each| each.bars_renewals)
                 {
                     certificates.push(read_certificate(&record.path)?);
                 }

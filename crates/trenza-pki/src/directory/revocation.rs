@@ -36,7 +36,7 @@ impl AuthorityDirectory {
     pub fn revoke_name(&self, name: &str, allows_unrecorded: bool) -> Result<Revocation, Error> {
         let mut change = Change::default();
         let revoked = RevokedSet::read(&self.get_list_path())?;
-        let mut max_generation = revoked.compute_generation(name);
+        let mut max_generation = self.select_bars(&revoked)?.compute_generation(name);
         // A damaged token enrols nobody, so it must not delay a revocation.
         let tokens = list_grants::<TokenGrant>(&self.path.join(TOKEN_DIRECTORY))?.flatten();
         let mut token_count = 0;

@@ -228,3 +228,35 @@ fn a_list_from_the_far_future_lifts_no_revocation() {
     testbed.gateways[0].start().unwrap();
     wait_for_status(&testbed.gateways[0], "/credentials/revoked_count", 2);
 }
+
+#[test]
+fn a_replaced_authority_revokes_its_renewals_and_no_grant_of_the_new_one() {
+    let mut testbed = create_direct_fleet(1);
+    replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
+    copy_directory(&testbed, "pki", "old");
+    std::fs::remove_file(testbed.directory().join("pki/ca.pem")).unwrap();
+    std::fs::remove_file(testbed.directory().join("pki/ca.key")).unwrap();
+    run_cert(&testbed, "init");
+    replace_file(
+        &testbed,
+        "pki/ca.pem",
+        &read_files(&testbed, &["pki/ca.pem", "old/ca.pem"]),
+    );
+    run_cert(&testbed, "issue --role gateway --name gateway.test --renew");
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/credentials/renewal/renewal_count", 1);
+    let token = run_cert(&testbed, "token --name ambulance-001");
+    for name in ["gateway.test", "ambulance-001"] {
+        run_cert(&testbed, &format!("revoke --directory old --name {name}"));
+    }
+    replace_file(&testbed, "old.crl", &read_files(&testbed, &["old/ca.crl"]));
+    let is_latest_revoked = |name| list_records(&testbed, name).pop().unwrap()["revoked"] == true;
+    wait_until("the renewal's revocation", || {
+        is_latest_revoked("ambulance-001")
+    });
+    assert!(!is_latest_revoked("gateway.test"));
+    run_successfully(create_enrol_command(&mut testbed, token.as_bytes()).arg("--replace"));
+    testbed.agents[0].start().unwrap();
+    testbed.connect(0, Service::Monitor).unwrap();
+}
