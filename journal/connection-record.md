@@ -40,7 +40,10 @@ mimalloc's purge delay is therefore 0 during a backlog. Setting that for good wa
 It is 315 s, so that a message from the start of an outage of just under 5 minutes has time to leave. It counts from the first byte while the bytes are unseen. On a stream, each answer to a ping, every 10 s, restarts it,
 because a slow service is no failure. A proof that the stream was unseen takes that back. Otherwise a hung service would keep a message for ever.
 
-**Cost.** A backlog that the link or the service cannot take within 5 minutes loses its last messages, counted, where release 0.5 delivered them at any age. An open client's reset comes no sooner than 50 ms after its accept,
+The first version also counted the wait for the window. An independent check, by a model, then lost 22 of 115 messages on a working link of 700 kbit/s, all of which release 0.5 delivered.
+Each delivery, and each answer on a stream that has outlasted a node's connect timeout, now stops the waiters' clocks for the time since the previous one, up to 20 s (`messages_that_wait_only_for_a_slow_service_do_not_expire`).
+
+**Cost.** A short message waits behind a full window of long ones: 311 s in that check, against none in release 0.5, which kept no order. An open client's reset comes no sooner than 50 ms after its accept,
 and for a remote one 20 ms after the failure. 64 long messages that a service has stopped reading fill the window.
 
 ## What remains, and why

@@ -126,7 +126,15 @@ impl QueueEntry {
     }
 
     pub fn handle_delivery(&self) {
-        self.queue.update(|each| each.handle_delivery(self.index));
+        (self.queue).update(|each| each.handle_delivery(Instant::now(), self.index));
+    }
+
+    pub fn handle_progress(&self) {
+        (self.queue.schedule.lock().unwrap()).handle_progress(Instant::now(), self.index);
+    }
+
+    pub fn measure_queue_delay(&self) -> Duration {
+        (self.queue.schedule.lock().unwrap()).measure_queue_delay(self.index)
     }
 
     pub fn leave_queue(&self) {

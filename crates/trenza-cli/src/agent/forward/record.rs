@@ -188,7 +188,8 @@ impl<'a> Record<'a> {
 
     async fn wait_for_deadline(&self) -> anyhow::Error {
         loop {
-            let time = self.update_deadline(|each| each.get_time());
+            let time =
+                self.update_deadline(|each| each.get_time()) + self.entry.measure_queue_delay();
             if Instant::now() >= time {
                 return anyhow!("no service has taken its bytes within {MESSAGE_TIMEOUT:?}");
             }

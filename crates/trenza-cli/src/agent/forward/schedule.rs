@@ -21,6 +21,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A message that has waited this long belongs to a backlog, whose order the node must restore.
 const BACKLOG_DELAY: Duration = Duration::from_millis(250);
+/// One sign of progress covers at most this much of the time before it.
+const MAX_PROGRESS_GAP: Duration = Duration::from_secs(20);
 /// Behind a backlog, a new connection has this long to turn out to be an open client, which gets no ticket.
 const CLASSIFICATION_DELAY: Duration = Duration::from_millis(100);
 
@@ -38,12 +40,16 @@ pub struct Schedule<W> {
     retry: Option<Retry>,
     /// The route of the latest ticket, and the ticket that follows it.
     chain: Option<(u64, OrderTicket)>,
+    /// The total time in which the service has been taking messages, and the latest sign of that.
+    progress: (Duration, Option<Instant>),
 }
 
 struct Waiter<W> {
     waker: W,
     accept_time: Instant,
     was_refused: bool,
+    /// The schedule's total time of progress when the wait began.
+    progress_duration: Duration,
 }
 
 struct Transit {
@@ -73,6 +79,8 @@ impl Retry {
 /// The right to open a stream.
 pub struct Turn {
     pub ticket: Option<OrderTicket>,
+    /// The last value of [`Schedule::measure_queue_delay`].
+    pub queue_delay: Duration,
 }
 
 impl<W> Default for Schedule<W> {
@@ -86,6 +94,7 @@ impl<W> Default for Schedule<W> {
             backlog_count: 0,
             retry: None,
             chain: None,
+            progress: (Duration::ZERO, None),
         }
     }
 }
@@ -105,6 +114,7 @@ impl<W> Schedule<W> {
             waker,
             accept_time,
             was_refused: false,
+            progress_duration: self.progress.0,
         };
         self.messages.insert(index, waiter);
     }
@@ -115,6 +125,7 @@ impl<W> Schedule<W> {
             waker,
             accept_time,
             was_refused: true,
+            progress_duration: self.progress.0,
         };
         self.messages.insert(index, waiter);
         self.end_transit(index);
@@ -147,10 +158,29 @@ impl<W> Schedule<W> {
     }
 
     /// The service has the message `index`, or is reading it.
-    pub fn handle_delivery(&mut self, index: u64) {
+    pub fn handle_delivery(&mut self, now: Instant, index: u64) {
+        self.handle_progress(now, index);
         self.retry
             .take_if(|retry| retry.probe.is_some_and(|(probe, _)| probe == index));
         self.end_transit(index);
+    }
+
+    /// Only the link's rate or the service's delays the connection `index`.
+    pub fn handle_progress(&mut self, now: Instant, index: u64) {
+        if self.in_transit.contains_key(&index) {
+            let (duration, previous) = &mut self.progress;
+            let gap = previous
+                .replace(now)
+                .map_or(MAX_PROGRESS_GAP, |time| now - time);
+            *duration += gap.min(MAX_PROGRESS_GAP);
+        }
+    }
+
+    /// For how long the message `index` has waited behind others that the service was taking.
+    pub fn measure_queue_delay(&self, index: u64) -> Duration {
+        (self.messages.get(&index)).map_or(Duration::ZERO, |each| {
+            self.progress.0 - each.progress_duration
+        })
     }
 
     /// The connection has ended, or waits for something that must delay no other.
@@ -201,9 +231,13 @@ impl<W> Schedule<W> {
     /// `length` is what the client has sent so far.
     pub fn take_turn(&mut self, now: Instant, index: u64, route: u64, length: u64) -> Option<Turn> {
         self.get_turn_time(index).filter(|time| *time <= now)?;
+        let queue_delay = self.measure_queue_delay(index);
         let Some(waiter) = self.messages.remove(&index) else {
             self.open_clients.remove(&index);
-            return Some(Turn { ticket: None });
+            return Some(Turn {
+                ticket: None,
+                queue_delay,
+            });
         };
         // The previous probe has had its time, so the service accepts.
         self.retry.take_if(|retry| retry.probe.is_some());
@@ -217,7 +251,10 @@ impl<W> Schedule<W> {
         self.in_transit.insert(index, transit);
         self.set_length(index, length);
         let ticket = (self.backlog_count > 0).then(|| self.issue_ticket(route));
-        Some(Turn { ticket })
+        Some(Turn {
+            ticket,
+            queue_delay,
+        })
     }
 
     fn issue_ticket(&mut self, route: u64) -> OrderTicket {

@@ -279,6 +279,16 @@ fn the_largest_backlog_has_bounded_memory_and_returns_it() {
     check_backlog_memory(16_384, 100, true);
 }
 
+/// The service reads nothing, so 64 of the messages fill the agent's window.
+#[test]
+#[ignore = "takes 340 s"]
+fn messages_that_wait_only_for_a_slow_service_do_not_expire() {
+    let (testbed, message) = (start_testbed(true), generate_bytes(300_000));
+    (0..100).for_each(|_| send_message(&testbed, &message));
+    sleep(Duration::from_secs(330));
+    (0..100).for_each(|_| assert!(receive_message(&testbed) == message));
+}
+
 /// One message has a stream when the outage begins, and the other waits for one.
 #[test]
 #[ignore = "takes 330 s"]

@@ -81,6 +81,7 @@ impl Record<'_> {
                 }
                 let length = self.socket.count_received_bytes().min(MAX_COPY_CHARGE);
                 if let Some(turn) = self.entry.take_turn(id, length) {
+                    self.update_deadline(|each| each.add_queue_delay(turn.queue_delay));
                     let ticket = turn.ticket;
                     return Ok(Route { target, id, ticket });
                 }
@@ -307,6 +308,7 @@ impl Record<'_> {
 
     /// Returns at the deadline of a message, which each answer of its node extends.
     async fn wait_for_expiry(&self, peer: &PauseGuard, silence: &Notify) -> anyhow::Error {
+        let mut has_answer = false;
         loop {
             sleep(PING_INTERVAL).await;
             if self.socket.is_delivered() {
@@ -315,7 +317,13 @@ impl Record<'_> {
             tokio::select! {
                 biased;
                 result = peer.ping_peer() => match result {
-                    Ok(()) => self.update_deadline(|each| each.handle_progress(Instant::now())),
+                    Ok(()) => {
+                        self.update_deadline(|each| each.handle_progress(Instant::now()));
+                        // The node of a hung service refuses a stream before its second ping.
+                        if std::mem::replace(&mut has_answer, true) {
+                            self.entry.handle_progress();
+                        }
+                    }
                     // The relay reports that.
                     Err(_) => pending().await,
                 },

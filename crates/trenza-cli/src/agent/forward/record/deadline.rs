@@ -1,4 +1,6 @@
 //! The one deadline of a connection, which counts from its oldest undelivered byte.
+//!
+//! Invariant: it bounds the time that faults take. A slow link or service that keeps taking bytes expires nothing.
 
 use std::time::Duration;
 
@@ -8,7 +10,7 @@ use tokio::time::Instant;
 pub const MESSAGE_TIMEOUT: Duration = Duration::from_secs(315);
 
 pub struct Deadline {
-    /// The accept, or the arrival of the first byte if that was later.
+    /// The accept, or the arrival of the first byte if that was later, plus each queue delay.
     input_time: Instant,
     has_waited_for_input: bool,
     /// When the present stream last showed that only its service delays the bytes.
@@ -33,6 +35,11 @@ impl Deadline {
         if std::mem::replace(&mut self.has_waited_for_input, length == 0) && length > 0 {
             self.input_time = now;
         }
+    }
+
+    /// The connection has waited for `delay` behind messages that the service was taking.
+    pub fn add_queue_delay(&mut self, delay: Duration) {
+        self.input_time += delay;
     }
 
     /// The stream's node has answered, or its client was still open.

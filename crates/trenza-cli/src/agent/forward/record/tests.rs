@@ -47,6 +47,7 @@ struct Connection {
     length: u64,
     is_open: bool,
     deadline: Deadline,
+    queue_delay: Duration,
     phase: Phase,
 }
 
@@ -76,7 +77,7 @@ impl Model {
         match connection.phase {
             Phase::Sent(time, _) if now < time => {}
             Phase::Sent(_, Condition::Working) => {
-                self.schedule.handle_delivery(index);
+                self.schedule.handle_delivery(now, index);
                 self.end_connection(index, Outcome::Delivered);
             }
             Phase::Sent(..) if connection.is_open => self.end_connection(index, Outcome::Reset),
@@ -91,9 +92,14 @@ impl Model {
                 connection.phase = Phase::InDoubt;
                 self.schedule.remove_connection(index);
             }
-            _ if now >= connection.deadline.get_time() => {
+            _ if now
+                >= connection.deadline.get_time() + self.schedule.measure_queue_delay(index) =>
+            {
                 // A stream that is in transit at the deadline gets its answer first.
-                let ages = MESSAGE_TIMEOUT..=MESSAGE_TIMEOUT + MAX_RTT_STEP_COUNT * STEP;
+                let timeout = MESSAGE_TIMEOUT
+                    + connection.queue_delay
+                    + self.schedule.measure_queue_delay(index);
+                let ages = timeout..=timeout + MAX_RTT_STEP_COUNT * STEP;
                 assert!(ages.contains(&(now - accept_time)), "seed {}", self.seed);
                 self.end_connection(index, Outcome::Dropped);
             }
@@ -131,7 +137,10 @@ impl Model {
         if condition != Condition::Refusing {
             assert!(self.seen.insert(index), "seed {seed}: repeated bytes");
         }
-        self.connections.get_mut(&index).unwrap().phase = Phase::Sent(now + rtt, condition);
+        let connection = self.connections.get_mut(&index).unwrap();
+        connection.phase = Phase::Sent(now + rtt, condition);
+        connection.queue_delay += turn.queue_delay;
+        connection.deadline.add_queue_delay(turn.queue_delay);
     }
 
     fn measure_window(&self) -> u64 {
@@ -177,6 +186,7 @@ fn run_history(seed: u64) -> [usize; 3] {
                 length: 100 * 10_u64.pow(random.random_range(0..6)),
                 is_open: random.random_ratio(1, 5),
                 deadline: Deadline::new(now),
+                queue_delay: Duration::ZERO,
                 phase: Phase::Waiting,
             };
             let index = model.schedule.add_connection(now, ());
@@ -222,6 +232,19 @@ fn run_history(seed: u64) -> [usize; 3] {
 fn each_record_ends_once_and_unseen_bytes_are_dropped_only_at_their_deadline() {
     let counts = Vec::from_iter((0..100).map(run_history));
     assert!((0..3).all(|index| counts.iter().any(|each| each[index] > 0)));
+}
+
+/// The link takes one message in 15 s, so the last one waits for an hour.
+#[test]
+fn a_backlog_that_is_being_delivered_does_not_expire() {
+    let (start, mut schedule) = (Instant::now(), Schedule::default());
+    let (mut now, deadline) = (start, Deadline::new(start));
+    for index in Vec::from_iter((0..240).map(|_| schedule.add_connection(start, ()))) {
+        assert!(now < deadline.get_time() + schedule.measure_queue_delay(index));
+        assert!(schedule.take_turn(now, index, 0, MAX_COPY_CHARGE).is_some());
+        now += Duration::from_secs(15);
+        schedule.handle_delivery(now, index);
+    }
 }
 
 #[test]
