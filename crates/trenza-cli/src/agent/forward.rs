@@ -12,13 +12,14 @@ mod resumable;
 mod schedule;
 mod service_state;
 mod tcp;
+mod totals;
 mod udp_flow;
 
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use anyhow::Result;
 use tokio_util::sync::CancellationToken;
@@ -28,7 +29,7 @@ use trenza::Connection;
 use trenza::resumable::Client;
 use trenza_forward::relay::TrafficCounters;
 use trenza_wire::protocol::Refusal;
-use trenza_wire::status::{ForwardStatus, Traffic};
+use trenza_wire::status::{ForwardStatus, ResumableStatus, Traffic};
 
 use self::coverage::Coverage;
 pub use self::feed::FeedSample;
@@ -65,6 +66,7 @@ pub struct Forward {
     coverage: tokio::sync::Mutex<Coverage>,
     pub messages: Arc<MessageQueue>,
     counters: Arc<TrafficCounters>,
+    inherited_counts: OnceLock<(Traffic, ResumableStatus)>,
     feed: Mutex<FeedState>,
     service_states: ServiceStates,
 }
@@ -102,6 +104,7 @@ impl Forward {
                 coverage: tokio::sync::Mutex::default(),
                 messages,
                 counters: Arc::default(),
+                inherited_counts: OnceLock::new(),
                 feed: Mutex::default(),
                 service_states: ServiceStates::default(),
             }))
@@ -126,7 +129,7 @@ impl Forward {
     }
 
     pub fn get_status(&self) -> ForwardStatus {
-        let traffic = self.counters.take_snapshot();
+        let (traffic, resumable) = self.sum_counts();
         let dropped_count = self.messages.dropped_count.load(Relaxed);
         ForwardStatus {
             service: self.config.service.clone(),
@@ -135,7 +138,7 @@ impl Forward {
             class: self.config.class,
             session: self.get_session_state(),
             service_state: self.get_service_state(),
-            resumable: self.client.stats().into(),
+            resumable,
             connection: self.dialer.get_status(),
             traffic: Traffic {
                 dropped_message_count: traffic.dropped_message_count + dropped_count,

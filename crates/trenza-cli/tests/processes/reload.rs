@@ -176,6 +176,27 @@ fn reloads_that_change_a_forward_refuse_no_client_and_lose_no_message() {
     });
 }
 
+#[test]
+fn a_changed_forward_keeps_its_counts() {
+    let (mut testbed, metrics) = start_fast_testbed();
+    let index = Service::Records as usize;
+    for (count, class) in [(1, "video"), (2, "standard")] {
+        let mut connection = testbed.connect(0, Service::Records).unwrap();
+        check_connection(&mut connection);
+        let agent = &mut testbed.agents[0];
+        let before = get_status(agent)["forwards"][index].take();
+        edit_tables(agent, "forwards", |forwards| {
+            forwards[index].extend(toml! { class = class });
+        });
+        let after = reload(agent, metrics)["forwards"][index].take();
+        assert_eq!(
+            (&after["class"], &after["opened_count"]),
+            (&json!(class), &json!(count))
+        );
+        assert!(after["sent_bytes"].as_u64() >= before["sent_bytes"].as_u64().max(Some(1)));
+    }
+}
+
 /// The namespace keeps the wildcard address from the forwards of other tests.
 #[test]
 #[ignore = "needs root"]

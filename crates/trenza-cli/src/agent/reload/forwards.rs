@@ -124,6 +124,7 @@ impl Agent {
         } in obsolete
         {
             info!(service = config.service.as_str(), listen = %config.listen, "retiring a forward");
+            (set.listening.iter()).for_each(|entry| entry.forward.inherit_counts(&forward));
             set.retired.push(Arc::clone(&forward));
             tokio::spawn(Arc::clone(self).stop_retired_forward(config, forward));
         }
