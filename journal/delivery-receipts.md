@@ -13,6 +13,8 @@
 | **A connector confirms the end of a resumable stream only once the service's kernel has acknowledged every byte** | Chosen. It needs no new frame, so agents of release 0.5 gain from it too |
 | **For a direct service, the agent asks on another stream** | Chosen, since QUIC's acknowledgment cannot wait. It asks only above 4 KiB, or in a backlog. A gateway of release 0.5 refuses the request, which counts as its acknowledgment did |
 
+A confirmation alone does not end a period of refusals. A node of release 0.5 confirms a message just before it refuses it, and 100 messages were then sent 4,425 times in 10 s.
+
 **Cost.** One more report for each resumable connection, and one short stream for each direct one that asks. The kernel has no event for an acknowledgment, so the node looks after 5 ms, and then up to once a second.
 The agent cannot tell a connector's release, so a message to a service that stays silent and keeps its connection still counts as dropped if the node then fails.
 

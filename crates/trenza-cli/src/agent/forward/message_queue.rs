@@ -129,6 +129,10 @@ impl QueueEntry {
         (self.queue).update(|each| each.handle_delivery(Instant::now(), self.index));
     }
 
+    pub fn handle_confirmation(&self) {
+        (self.queue).update(|each| each.handle_confirmation(Instant::now(), self.index));
+    }
+
     pub fn handle_progress(&self) {
         (self.queue.schedule.lock().unwrap()).handle_progress(Instant::now(), self.index);
     }

@@ -157,12 +157,19 @@ impl<W> Schedule<W> {
         }
     }
 
+    /// The node has confirmed the message `index`. One of release 0.5 does so even just before its refusal.
+    pub fn handle_confirmation(&mut self, now: Instant, index: u64) {
+        if self.retry.is_none() {
+            self.handle_progress(now, index);
+        }
+        self.end_transit(index);
+    }
+
     /// The service has the message `index`, or is reading it.
     pub fn handle_delivery(&mut self, now: Instant, index: u64) {
-        self.handle_progress(now, index);
         self.retry
             .take_if(|retry| retry.probe.is_some_and(|(probe, _)| probe == index));
-        self.end_transit(index);
+        self.handle_confirmation(now, index);
     }
 
     /// Only the link's rate or the service's delays the connection `index`.

@@ -69,7 +69,7 @@ impl Record<'_> {
             self.set_held(!self.socket.is_delivered());
             self.socket.wait_for_delivery_state(true).await;
             self.set_held(false);
-            self.entry.handle_delivery();
+            self.entry.handle_confirmation();
             self.socket.retain_input_copy(&messages.retained_copies);
             self.socket.wait_for_delivery_state(false).await;
         }

@@ -248,6 +248,18 @@ fn a_backlog_that_is_being_delivered_does_not_expire() {
 }
 
 #[test]
+fn a_confirmation_that_precedes_a_refusal_releases_no_other_message() {
+    let (start, mut schedule) = (Instant::now(), Schedule::default());
+    let [first, second] = [(); 2].map(|()| schedule.add_connection(start, ()));
+    schedule.handle_refusal(start, first, start, ());
+    let now = schedule.get_turn_time(first).unwrap();
+    assert!(schedule.take_turn(now, first, 0, 0).is_some());
+    schedule.handle_confirmation(now, first);
+    assert!(schedule.take_turn(now + STEP, second, 0, 0).is_none());
+    assert_eq!(schedule.measure_queue_delay(second), Duration::ZERO);
+}
+
+#[test]
 fn the_deadline_counts_from_the_oldest_undelivered_byte() {
     let start = Instant::now();
     let (mut deadline, [input_time, answer_time]) = (
