@@ -25,6 +25,7 @@ After a failure that no retry can follow, nothing is read ahead: that would let 
 ## The window
 
 All waiting connections used to open at once, each with a copy and a send buffer. Now the messages in transit are charged 16 KiB and their bytes, up to 4 MiB for a forward, and the others stay in the kernel's sockets.
+Each node has its own window: with one for all, a silent connector or a hung service kept later messages from a healthy one (found by a model; `messages_that_a_silent_connector_holds_delay_no_later_one`).
 A message leaves the window with its [receipt](delivery-receipts.md). An open client waits for no message, except for the 50 ms in which the agent finds out that it is open.
 
 | 1,000 messages of 100 kB after an outage | Peak | 60 s later |
@@ -44,7 +45,7 @@ The first version also counted the wait for the window. An independent check, by
 Each delivery, and each answer on a stream that has outlasted a node's connect timeout, now stops the waiters' clocks for the time since the previous one, up to 20 s (`messages_that_wait_only_for_a_slow_service_do_not_expire`).
 
 **Cost.** A short message waits behind a full window of long ones: 311 s in that check, against none in release 0.5, which kept no order. An open client's reset comes no sooner than 50 ms after its accept,
-and for a remote one 20 ms after the failure. 64 long messages that a service has stopped reading fill the window.
+and for a remote one 20 ms after the failure. 52 long messages that a service has stopped reading fill the window.
 
 ## What remains, and why
 

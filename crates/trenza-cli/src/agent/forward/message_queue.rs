@@ -19,6 +19,7 @@ const MAX_READ_AHEAD_LENGTH: usize = MAX_MESSAGE_LENGTH as usize + (8 << 20);
 const MAX_RETAINED_LENGTH: usize = 4 << 20;
 /// A backlog's memory is returned once its streams have had this long to end.
 const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(3);
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct MessageQueue {
     schedule: Mutex<Schedule<Arc<Notify>>>,
@@ -91,11 +92,19 @@ pub(super) struct QueueEntry {
 }
 
 impl QueueEntry {
-    pub async fn wait_for_turn(&self) {
+    /// While the window is full, it follows `identify_route`.
+    pub async fn wait_for_turn(&self, identify_route: impl Fn() -> Option<u64>) {
         loop {
+            let lacks_room = || self.queue.schedule.lock().unwrap().lacks_room(self.index);
+            if lacks_room()
+                && let Some(route) = identify_route()
+            {
+                self.queue.schedule.lock().unwrap().set_route(route);
+            }
             let time = (self.queue.schedule.lock().unwrap()).get_turn_time(self.index);
-            match time {
-                Some(time) if time <= Instant::now() => return,
+            let now = Instant::now();
+            match time.or_else(|| lacks_room().then(|| now + ROUTE_CHECK_INTERVAL)) {
+                Some(time) if time <= now => return,
                 Some(time) => drop(timeout_at(time, self.change.notified()).await),
                 None => self.change.notified().await,
             }

@@ -1,7 +1,7 @@
 //! Decides which waiting connection of a forward opens its stream next (journal/connection-record.md).
 //!
-//! Invariant: messages open in the order of their accepts, and only while those in transit fit into
-//! [`WINDOW_LENGTH`]. While the service refuses, only the oldest is sent. An open client waits for no
+//! Invariant: messages open in the order of their accepts, and only while those in transit to the same node fit
+//! into [`WINDOW_LENGTH`]. While the service refuses, only the oldest is sent. An open client waits for no
 //! message, only for earlier open clients.
 
 use std::collections::BTreeMap;
@@ -33,13 +33,15 @@ pub struct Schedule<W> {
     messages: BTreeMap<u64, Waiter<W>>,
     open_clients: BTreeMap<u64, Waiter<W>>,
     in_transit: BTreeMap<u64, Transit>,
+    /// Identifies the node that gets new streams. Those that another one holds delay no message.
+    route: u64,
+    /// The charges of the members of `in_transit` on `route`, and the number of them that belong to a backlog.
     charged_length: u64,
-    /// The members of `in_transit` that belong to a backlog.
     backlog_count: usize,
     /// Present while the service refuses.
     retry: Option<Retry>,
-    /// The route of the latest ticket, and the ticket that follows it.
-    chain: Option<(u64, OrderTicket)>,
+    /// The ticket that follows the latest one on `route`.
+    chain: Option<OrderTicket>,
     /// The total time in which the service has been taking messages, and the latest sign of that.
     progress: (Duration, Option<Instant>),
 }
@@ -53,6 +55,7 @@ struct Waiter<W> {
 }
 
 struct Transit {
+    route: u64,
     length: u64,
     is_backlog: bool,
 }
@@ -90,6 +93,7 @@ impl<W> Default for Schedule<W> {
             messages: BTreeMap::new(),
             open_clients: BTreeMap::new(),
             in_transit: BTreeMap::new(),
+            route: 0,
             charged_length: 0,
             backlog_count: 0,
             retry: None,
@@ -174,7 +178,7 @@ impl<W> Schedule<W> {
 
     /// Only the link's rate or the service's delays the connection `index`.
     pub fn handle_progress(&mut self, now: Instant, index: u64) {
-        if self.in_transit.contains_key(&index) {
+        if (self.in_transit.get(&index)).is_some_and(|each| each.route == self.route) {
             let (duration, previous) = &mut self.progress;
             let gap = previous
                 .replace(now)
@@ -203,8 +207,25 @@ impl<W> Schedule<W> {
             return false;
         };
         let previous = std::mem::replace(&mut transit.length, STREAM_OVERHEAD + length);
-        self.charged_length = self.charged_length - previous + transit.length;
+        if transit.route == self.route {
+            self.charged_length = self.charged_length - previous + transit.length;
+        }
         true
+    }
+
+    /// Equal values of `route` lead to the same node.
+    pub fn set_route(&mut self, route: u64) {
+        if std::mem::replace(&mut self.route, route) != route {
+            let transits = || self.in_transit.values().filter(|each| each.route == route);
+            self.charged_length = transits().map(|each| each.length).sum();
+            self.backlog_count = transits().filter(|each| each.is_backlog).count();
+            self.chain = None;
+        }
+    }
+
+    /// Whether `index` is the oldest message, and the present route has no room for it.
+    pub fn lacks_room(&self, index: u64) -> bool {
+        self.charged_length >= WINDOW_LENGTH && self.messages.keys().next() == Some(&index)
     }
 
     /// Whether any message has waited, and has not been delivered yet.
@@ -234,9 +255,11 @@ impl<W> Schedule<W> {
             .then(|| retry_time.max(Some(waiter.accept_time + delay)))?
     }
 
-    /// Takes the turn of `index`, if that is due. Equal values of `route` lead to the same node, and
-    /// `length` is what the client has sent so far.
+    /// Takes the turn of `index` on `route`, if that is due. `length` is what the client has sent so far.
     pub fn take_turn(&mut self, now: Instant, index: u64, route: u64, length: u64) -> Option<Turn> {
+        if self.messages.contains_key(&index) {
+            self.set_route(route);
+        }
         self.get_turn_time(index).filter(|time| *time <= now)?;
         let queue_delay = self.measure_queue_delay(index);
         let Some(waiter) = self.messages.remove(&index) else {
@@ -252,25 +275,24 @@ impl<W> Schedule<W> {
         let is_backlog = waiter.was_refused || now >= waiter.accept_time + BACKLOG_DELAY;
         self.backlog_count += usize::from(is_backlog);
         let transit = Transit {
+            route,
             length: 0,
             is_backlog,
         };
         self.in_transit.insert(index, transit);
         self.set_length(index, length);
-        let ticket = (self.backlog_count > 0).then(|| self.issue_ticket(route));
+        let ticket = (self.backlog_count > 0).then(|| self.issue_ticket());
         Some(Turn {
             ticket,
             queue_delay,
         })
     }
 
-    fn issue_ticket(&mut self, route: u64) -> OrderTicket {
-        self.chain.take_if(|(previous, _)| *previous != route);
-        let create_chain = || {
-            let (chain, index) = (rand::random(), 0);
-            (route, OrderTicket { chain, index })
-        };
-        let (_, next) = self.chain.get_or_insert_with(create_chain);
+    fn issue_ticket(&mut self) -> OrderTicket {
+        let next = self.chain.get_or_insert_with(|| OrderTicket {
+            chain: rand::random(),
+            index: 0,
+        });
         let ticket = *next;
         next.index += 1;
         ticket
@@ -286,7 +308,9 @@ impl<W> Schedule<W> {
     }
 
     fn end_transit(&mut self, index: u64) {
-        if let Some(transit) = self.in_transit.remove(&index) {
+        if let Some(transit) = self.in_transit.remove(&index)
+            && transit.route == self.route
+        {
             self.charged_length -= transit.length;
             self.backlog_count -= usize::from(transit.is_backlog);
         }

@@ -151,6 +151,23 @@ fn messages_of_an_outage_go_to_the_other_site_after_a_crash() {
     assert_eq!(receive_message(&testbed), b"message");
 }
 
+/// The service reads nothing, so its connector holds a full window of messages when it falls silent.
+#[test]
+fn messages_that_a_silent_connector_holds_delay_no_later_one() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    testbed.add_connectors(2).unwrap();
+    testbed.start().unwrap();
+    let open = testbed.connect(0, Service::Records).unwrap();
+    let message = generate_bytes(300_000);
+    let _servers = [(); 52].map(|()| {
+        send_message(&testbed, &message);
+        testbed.accept(Service::Records).unwrap()
+    });
+    crate::pauses::pause_node(&testbed.connectors[open.gateway_index]);
+    send_message(&testbed, b"message");
+    assert_eq!(receive_message(&testbed), b"message");
+}
+
 #[test]
 fn a_half_closed_request_is_reset_at_the_failover() {
     let mut testbed = create_clean_testbed(2, 1, 200);
@@ -279,7 +296,7 @@ fn the_largest_backlog_has_bounded_memory_and_returns_it() {
     check_backlog_memory(16_384, 100, true);
 }
 
-/// The service reads nothing, so 64 of the messages fill the agent's window.
+/// The service reads nothing, so about half of the messages fill the agent's window.
 #[test]
 #[ignore = "takes 340 s"]
 fn messages_that_wait_only_for_a_slow_service_do_not_expire() {

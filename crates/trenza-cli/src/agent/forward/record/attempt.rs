@@ -70,7 +70,7 @@ impl Record<'_> {
     pub(super) async fn wait_for_route(&self) -> Result<Route> {
         let take_turn = async {
             loop {
-                self.entry.wait_for_turn().await;
+                (self.entry.wait_for_turn(|| self.forward.identify_route())).await;
                 let (target, id) = Box::pin(self.find_target()).await?;
                 if self.socket.may_have_aborted() {
                     // A reset that is in doubt delays no other connection.
