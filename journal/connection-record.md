@@ -45,7 +45,7 @@ The first version also counted the wait for the window. An independent check, by
 Each delivery, and each answer on a stream that has outlasted a node's connect timeout, now stops the waiters' clocks for the time since the previous one, up to 20 s (`messages_that_wait_only_for_a_slow_service_do_not_expire`).
 
 **Cost.** A short message waits behind a full window of long ones: 311 s in that check, against none in release 0.5, which kept no order. An open client's reset comes no sooner than 50 ms after its accept,
-and for a remote one 20 ms after the failure. 52 long messages that a service has stopped reading fill the window.
+and for a remote one 20 ms after the failure. Between 8 and 52 long messages that a service has stopped reading fill the window.
 
 ## What remains, and why
 

@@ -44,3 +44,21 @@ pub fn register_socket(
     // SAFETY: the socket owns its descriptor, and is never replaced.
     Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
+
+/// Lets a TCP socket hold `length` unread bytes, up to half of the maximum of `net.ipv4.tcp_rmem`, and tells its peer.
+/// `SO_RCVBUF` would be limited to `net.core.rmem_max`, whose default is far lower.
+pub fn grow_receive_buffer(socket: &Socket, length: libc::c_int) -> io::Result<()> {
+    // Linux grows the buffer to hold the low-water mark, and never shrinks it (`tcp_set_rcvlowat`).
+    for value in [length, 1] {
+        let (pointer, size) = ((&raw const value).cast(), size_of_val(&value) as _);
+        let (level, option) = (libc::SOL_SOCKET, libc::SO_RCVLOWAT);
+        // SAFETY: `pointer` is valid for `size` bytes.
+        if unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, pointer, size) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    // Any read sends the window update that is due (`tcp_cleanup_rbuf`).
+    socket
+        .peek(&mut [std::mem::MaybeUninit::uninit()])
+        .map(drop)
+}

@@ -159,13 +159,13 @@ fn messages_that_a_silent_connector_holds_delay_no_later_one() {
     testbed.start().unwrap();
     let open = testbed.connect(0, Service::Records).unwrap();
     let message = generate_bytes(300_000);
-    let _servers = [(); 52].map(|()| {
-        send_message(&testbed, &message);
-        testbed.accept(Service::Records).unwrap()
-    });
+    (0..100).for_each(|_| send_message(&testbed, &message));
+    let _servers = [(); 8].map(|()| testbed.accept(Service::Records).unwrap());
+    sleep(Duration::from_secs(2));
     crate::pauses::pause_node(&testbed.connectors[open.gateway_index]);
-    send_message(&testbed, b"message");
-    assert_eq!(receive_message(&testbed), b"message");
+    wait_until("a message at the other connector", || {
+        get_status(&testbed.connectors[1 - open.gateway_index])["services"][1]["opened_count"] != 0
+    });
 }
 
 #[test]
@@ -296,13 +296,14 @@ fn the_largest_backlog_has_bounded_memory_and_returns_it() {
     check_backlog_memory(16_384, 100, true);
 }
 
-/// The service reads nothing, so about half of the messages fill the agent's window.
+/// The service reads nothing, so some of the messages fill the agent's window. The wait
+/// exceeds the deadline, and the time for which Linux keeps a closed socket behind a closed window.
 #[test]
-#[ignore = "takes 340 s"]
+#[ignore = "takes 410 s"]
 fn messages_that_wait_only_for_a_slow_service_do_not_expire() {
     let (testbed, message) = (start_testbed(true), generate_bytes(300_000));
     (0..100).for_each(|_| send_message(&testbed, &message));
-    sleep(Duration::from_secs(330));
+    sleep(Duration::from_secs(400));
     (0..100).for_each(|_| assert!(receive_message(&testbed) == message));
 }
 

@@ -6,8 +6,10 @@
 
 use std::time::{Duration, Instant};
 
+use socket2::SockRef;
 use trenza_linux::peer_socket::is_peer_open;
 use trenza_linux::segment_filter::count_dropped_segments;
+use trenza_linux::socket::grow_receive_buffer;
 
 use super::input_copy::CopyBudget;
 use super::socket::ProgramSocket;
@@ -29,6 +31,10 @@ const MIN_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(120);
 /// After bulk data, an idle time must last this long.
 const RETRANSMISSION_DELAY: Duration = Duration::from_millis(300);
+/// A feed that is blocked for less than this gets no larger buffer, which would add to its age.
+const MAX_BLOCKED_DURATION: Duration = Duration::from_secs(100);
+/// The default maximum of `net.ipv4.tcp_wmem`, which bounds what a closed socket can hold, and a receive buffer.
+const MAX_SEND_BUFFER_LENGTH: libc::c_int = (4 << 20) + (256 << 10);
 /// A client that sends in bursts is open if it is idle for a third of this time, without a loss.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
 
@@ -141,6 +147,21 @@ impl ProgramSocket {
         })
     }
 
+    /// Makes room in the kernel for the rest of a message that flow control has held back for long. The
+    /// client's kernel discards a closed socket after 4 to 6 minutes of that (`tcp_orphan_retries`).
+    pub fn unblock_closed_client(&self) {
+        if self.is_long_blocked() && !self.has_fin() {
+            // After a failure the message only waits as before.
+            let _ = grow_receive_buffer(&SockRef::from(&self.stream), MAX_SEND_BUFFER_LENGTH);
+        }
+    }
+
+    fn is_long_blocked(&self) -> bool {
+        let data_age_ms = self.read_info().map_or(0, |info| info.tcpi_last_data_recv);
+        Duration::from_millis(data_age_ms.into()) >= MAX_BLOCKED_DURATION
+            && self.count_unread_bytes() > 0
+    }
+
     fn classify_closed_client(&self) -> ClientState {
         match self.count_received_bytes() {
             0 => ClientState::Open,
@@ -170,7 +191,11 @@ impl ProgramSocket {
             }
             let is_reset = self.inspect(|each| each.inbound.is_reset());
             let Some(info) = self.read_info().filter(|_| !is_reset) else {
-                return ClientState::Open;
+                // The reset may come from a kernel that has given up a closed socket.
+                return match self.is_long_blocked() {
+                    true => self.get_client_state(),
+                    false => ClientState::Open,
+                };
             };
             let arrivals = Arrivals {
                 length: info.tcpi_bytes_received,

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures_util::future::join;
 use tokio::time::{Instant, sleep, sleep_until};
 use trenza_forward::relay::tcp::ClientState;
 
@@ -12,6 +13,7 @@ use crate::agent::forward::drain::DRAIN_CHECK_INTERVAL;
 
 /// The interval of probes while a client sends or waits. No event shows a close behind a backlog.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const UNBLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Record<'_> {
     pub(super) async fn monitor_client(&self) -> Infallible {
@@ -24,6 +26,9 @@ impl Record<'_> {
             let state = Box::pin(self.probe_client(reads_ahead)).await;
             if state == ClientState::Closed {
                 break;
+            }
+            if state == ClientState::Unknown {
+                self.socket.unblock_closed_client();
             }
             // A client that has shut down waits for its response.
             let has_request = self.socket.has_complete_message();
@@ -56,7 +61,15 @@ impl Record<'_> {
             }
         }
         self.set_resettable(false);
-        Box::pin(self.follow_message()).await
+        let unblock_client = async {
+            while !self.socket.has_complete_message() {
+                self.socket.unblock_closed_client();
+                Box::pin(sleep(UNBLOCK_INTERVAL)).await;
+            }
+        };
+        Box::pin(join(self.follow_message(), unblock_client))
+            .await
+            .0
     }
 
     fn has_stream(&self) -> bool {

@@ -1,0 +1,19 @@
+# Long messages died in their client's kernel
+
+**Found by** an independent check of the connection's record, by a model.
+
+**How it showed.** A LAN client with an RTT of 40 ms wrote 100 to 400 kB and closed, at the start of an outage of 285 s. None of 4 messages arrived, and none was counted.
+
+**Cause.** The rest of each message waited in the closed socket, behind the agent's full window. Linux discards such a socket once its probes have backed off to 120 s, which takes 255 to 340 s. The agent took the reset for an abort.
+
+**Fix.** After 100 s without data, the agent grows the socket's receive buffer, so its own kernel takes the rest and the FIN. A reset after such a wait is counted.
+
+| Option | Result |
+| --- | --- |
+| Read ahead into the agent's memory | Not built. Its 24 MiB hold only 80 messages of 300 kB |
+| `SO_RCVBUF` | Not built. The default `net.core.rmem_max` of most kernels allows 416 kB |
+| **Raise `SO_RCVLOWAT`, lower it again, and peek** | Chosen. A socket then took 4.2 MB at once. Without the peek, it did so only at the client's next probe |
+
+**Cost.** Up to 4 MiB of the kernel's memory for each such connection, within `net.ipv4.tcp_mem`. An open LAN client that is blocked that long gets the larger buffer too.
+
+**Test.** `messages_that_wait_only_for_a_slow_service_do_not_expire`.
