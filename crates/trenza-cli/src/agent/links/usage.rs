@@ -26,8 +26,8 @@ const MAX_UNSAVED_BACKUP_BYTES: u64 = 16 << 10;
 /// A limit costs at most this many further saves a month, one for each such part of it.
 const LIMIT_PART_COUNT: u64 = 200;
 const DAY_S: u64 = 86_400;
-/// Covers the present billing month of any `billing_day`.
-const MAX_DAY_COUNT: usize = 32;
+/// Covers every day that any `billing_day` can have counted under the present billing month's name.
+const MAX_DAY_COUNT: usize = 63;
 
 /// The content of `usage.json`, by month and link.
 pub type StoredUsage = BTreeMap<Name, BTreeMap<Name, MonthRecord>>;
