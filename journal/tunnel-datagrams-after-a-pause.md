@@ -8,6 +8,8 @@
 
 **Fix.** Each end notices a pause of over 3 s. It then empties the device's queues, and keeps only TCP. A stream of other packets discards what arrives until its sender has answered.
 
+The first version did both only at the next packet, and so dropped a fresh one within 2 s of the pause. They now begin when the pause ends.
+
 **Cost.** The datagrams of the pause's last 3 s are lost too, which a forward delivers. A shorter pause still adds to a datagram's age.
 
 **Test.** `no_datagram_that_has_waited_through_a_pause_arrives`.

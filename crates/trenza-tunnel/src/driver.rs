@@ -71,15 +71,27 @@ async fn read_datagrams(
     (expiry, pauses, counters): (Expiry, &PauseDetector, &Counters),
     mut handle: impl FnMut(&mut [u8]),
 ) -> Result<(), StreamError> {
-    let guard =
-        (FlowKind::from_expiry(expiry) == FlowKind::Other).then(|| receiver.create_pause_guard());
+    let (may_expire, mut subscription) = (
+        FlowKind::from_expiry(expiry) == FlowKind::Other,
+        pauses.subscribe(),
+    );
     let read = async {
-        while let Some(mut datagram) = receiver.read_datagram().await? {
-            // The sender's answer follows whatever has waited here or in a gateway.
-            if let Some(guard) = guard.as_ref().filter(|guard| !guard.is_peer_confirmed())
-                && pauses.has_recent_pause(read_clock())
-            {
-                drop(guard.confirm_peer().await);
+        loop {
+            let datagram = tokio::select! {
+                biased;
+                result = receiver.read_datagram() => match result? {
+                    None => return Ok(()),
+                    datagram => datagram,
+                },
+                Ok(()) = subscription.changed(), if may_expire => None,
+            };
+            let late_count = usize::from(datagram.is_some());
+            let is_fresh =
+                |_: &Vec<u8>| !(may_expire && pauses.has_new_pause(read_clock(), &subscription));
+            let Some(mut datagram) = datagram.filter(is_fresh) else {
+                // The sender's answer follows whatever has waited here or in a gateway.
+                drop(receiver.create_pause_guard().ping_peer().await);
+                subscription.mark_unchanged();
                 let read_ready = || {
                     tokio::task::unconstrained(receiver.read_datagram())
                         .now_or_never()?
@@ -87,14 +99,13 @@ async fn read_datagrams(
                 };
                 counters.record_drops(
                     DropReason::Expired,
-                    1 + std::iter::from_fn(read_ready).count(),
+                    late_count + std::iter::from_fn(read_ready).count(),
                 );
                 continue;
-            }
+            };
             handle(&mut datagram);
             tokio::task::consume_budget().await;
         }
-        Ok(())
     };
     tokio::select! {
         biased;

@@ -17,7 +17,7 @@ pub use self::connections::Listener;
 pub use self::feed::ServiceFault;
 use self::filter::{Filter, Verdict};
 use self::pool::Context;
-use self::probes::{Probes, is_probe_refusal};
+use self::probes::Probes;
 pub use self::uplink::RealtimeStatus;
 use self::uplink::Uplink;
 use crate::counters::{Counters, DropReason};
@@ -204,12 +204,10 @@ impl<O: StreamOpener> Vehicle<O> {
 
 impl<O: StreamOpener> Flows<O> {
     fn handle_outbound(&mut self, now: Instant, packet: Packet, device: &mut impl PacketWriter) {
-        if is_probe_refusal(&packet) {
-            return;
-        }
         let held_segments = self.probes.take_segments(&packet);
         match self.filter.check_outbound(now, &packet, &self.options) {
             Verdict::Pass => self.uplink.send_packet(now, packet, &self.edge, device),
+            Verdict::Ignore => {}
             _ => self.reset_sender(now, &packet, Direction::Uplink, device),
         }
         for (key, mut segment) in held_segments {
@@ -235,6 +233,7 @@ impl<O: StreamOpener> Flows<O> {
                 self.edge.deliver_packet(&packet, device);
                 self.uplink.record_inbound(now, key, &packet);
             }
+            Verdict::Ignore => {}
             Verdict::Drop(reason) => counters.record_drop(reason),
             Verdict::Reset => self.reset_sender(now, &packet, Direction::Downlink, device),
             Verdict::Probe => {

@@ -53,7 +53,7 @@ impl HubTunnel {
         tasks.spawn(async move {
             loop {
                 tokio::time::sleep(Hub::<StreamSender>::TICK_INTERVAL).await;
-                timer_pauses.find_pause_end(read_clock());
+                timer_pauses.check_time(read_clock());
                 timer_hub.handle_timeout(read_clock());
             }
         });

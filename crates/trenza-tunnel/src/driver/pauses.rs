@@ -5,6 +5,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use tokio::sync::watch;
 use trenza_proto::Instant;
 
 use super::read_clock;
@@ -13,31 +14,34 @@ use crate::flow::FlowKind;
 
 /// Most checks write nothing, so that the threads do not contend.
 const RESOLUTION: Duration = Duration::from_millis(10);
-/// What a gateway has held during a pause begins to arrive within this time of its end.
-const BACKLOG_DELAY: Duration = Duration::from_secs(2);
 
-/// The times are in nanoseconds, and 0 if there is none.
 #[derive(Default)]
 pub(super) struct PauseDetector {
+    /// When the process last ran, in nanoseconds, or 0.
     run_time: AtomicU64,
-    pause_end: AtomicU64,
+    pauses: watch::Sender<()>,
 }
 
 impl PauseDetector {
-    /// The end of the latest long pause. The process must call this at least every second while it runs.
-    pub fn find_pause_end(&self, now: Instant) -> Option<Instant> {
+    /// Tells the subscribers if a long pause has just ended. The process must call this at least every second.
+    pub fn check_time(&self, now: Instant) {
         let run_time = Instant::from_nanos(self.run_time.load(SeqCst));
         if now > run_time + RESOLUTION {
             if run_time > Instant::ZERO && now - run_time > FlowKind::Other.expiry().deadline {
-                self.pause_end.fetch_max(now.as_nanos(), SeqCst);
+                self.pauses.send_replace(());
             }
             self.run_time.fetch_max(now.as_nanos(), SeqCst);
         }
-        Some(Instant::from_nanos(self.pause_end.load(SeqCst))).filter(|time| *time > Instant::ZERO)
     }
 
-    pub fn has_recent_pause(&self, now: Instant) -> bool {
-        (self.find_pause_end(now)).is_some_and(|time| now < time + BACKLOG_DELAY)
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        self.pauses.subscribe()
+    }
+
+    /// Whether a long pause has ended that `subscription` has not seen.
+    pub fn has_new_pause(&self, now: Instant, subscription: &watch::Receiver<()>) -> bool {
+        self.check_time(now);
+        subscription.has_changed().unwrap_or(false)
     }
 
     /// Passes each packet of `queue` to `handle`, with the time and whether it may have waited through a long pause.
@@ -46,18 +50,19 @@ impl PauseDetector {
         queue: &DeviceQueue,
         mut handle: impl FnMut(Instant, &mut [u8], bool),
     ) {
-        let mut known_end = self.find_pause_end(read_clock());
-        let handle_input = |input: &mut [u8]| {
-            let now = read_clock();
-            let pause_end = self.find_pause_end(now);
-            // A queue that was empty at the pause's end is read only later.
-            let is_stale = std::mem::replace(&mut known_end, pause_end) != pause_end
-                && self.has_recent_pause(now);
-            handle(now, input, is_stale);
-            if is_stale {
-                queue.drain_packets(|input| handle(now, input, true));
+        let mut subscription = self.subscribe();
+        loop {
+            let seen = subscription.clone();
+            let handle_input = |input: &mut [u8]| {
+                let now = read_clock();
+                handle(now, input, self.has_new_pause(now, &seen));
+            };
+            tokio::select! {
+                biased;
+                _ = subscription.changed() => {}
+                () = queue.read_packets(handle_input) => {}
             }
-        };
-        queue.read_packets(handle_input).await
+            queue.drain_packets(|input| handle(read_clock(), input, true));
+        }
     }
 }

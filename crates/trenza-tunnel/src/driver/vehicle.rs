@@ -86,7 +86,7 @@ impl VehicleTunnel {
         tasks.spawn(async move {
             loop {
                 tokio::time::sleep(Vehicle::<Opener>::TICK_INTERVAL).await;
-                timer.pauses.find_pause_end(read_clock());
+                timer.pauses.check_time(read_clock());
                 (timer.vehicle.lock()).handle_timeout(read_clock(), &mut &timer.queue);
             }
         });

@@ -23,6 +23,8 @@ const MAX_FLOW_COUNT: usize = 8192;
 pub(super) enum Verdict {
     Pass,
     Drop(DropReason),
+    /// The packet is dropped without a count.
+    Ignore,
     /// The packet is dropped, and its sender gets a RST.
     Reset,
     /// The segment passes only if the device has its connection.
@@ -67,6 +69,13 @@ impl Filter {
                     .record_segment(packet, tcp, direction, options);
                 if state == ConnectionState::Withdrawn {
                     return Verdict::Reset;
+                }
+                // Such a RST answers a segment (RFC 9293 section 3.10.7.1), which can only have been a probe.
+                if state == ConnectionState::Unknown
+                    && tcp.acknowledgment.is_none()
+                    && !is_listed(&options.inbound, &flow, packet.headers.dscp())
+                {
+                    return Verdict::Ignore;
                 }
             }
             _ => match (self.answered.to_back(&flow)).or_else(|| self.unanswered.to_back(&flow)) {

@@ -1,7 +1,7 @@
 //! Asks a device whether it has a TCP connection that the filter does not know, as after a restart.
 //!
-//! Invariant: until the device has answered, it gets no byte that the backend has chosen but the addresses and ports,
-//! and the backend learns nothing.
+//! Invariant: until the device has answered, it gets no byte that the backend has chosen but the addresses, ports
+//! and sequence numbers, and the backend learns nothing.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,10 +18,6 @@ use crate::packet::{OwnedPacket, Packet};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_HELD_BYTES: usize = 256 << 10;
 const MAX_HELD_COUNT: usize = 256;
-/// A device without the connection answers with a RST that has this sequence number (RFC 9293 section 3.10.7.1).
-const PROBE_ACKNOWLEDGMENT: u32 = 0x7472_656e;
-/// Puts the probe before any window, so that a device with the connection answers with an ACK (section 3.10.7.4).
-const PROBE_SEQUENCE_OFFSET: u32 = 1 << 30;
 
 struct HeldSegment {
     flow: FlowKey,
@@ -58,11 +54,13 @@ impl Probes {
             length,
         });
         self.remove_old(now, counters);
-        let sequence = (packet.headers.get_tcp()).map_or(0, |tcp| tcp.sequence);
-        let numbers = (
-            sequence.wrapping_sub(PROBE_SEQUENCE_OFFSET),
-            PROBE_ACKNOWLEDGMENT,
-        );
+        // Like a keep-alive, it draws an ACK (RFC 9293 section 3.8.4), and connection tracking on the way accepts it.
+        let numbers = (packet.headers.get_tcp()).map_or((0, 0), |tcp| {
+            (
+                tcp.sequence.wrapping_sub(1),
+                tcp.acknowledgment.unwrap_or(0),
+            )
+        });
         is_first.then(|| build_acknowledgment(&flow, Direction::Downlink, numbers))?
     }
 
@@ -91,11 +89,4 @@ impl Probes {
             counters.record_drop(DropReason::Filtered);
         }
     }
-}
-
-/// Whether `packet` is a device's answer that it lacks a probed connection.
-pub(super) fn is_probe_refusal(packet: &Packet) -> bool {
-    (packet.headers.get_tcp()).is_some_and(|tcp| {
-        tcp.is_reset && tcp.acknowledgment.is_none() && tcp.sequence == PROBE_ACKNOWLEDGMENT
-    })
 }

@@ -32,7 +32,10 @@ fn only_listed_flows_open_towards_the_vehicle() {
                 passes_downlink(testbed, ends.build_segment(1, b"x")),
                 is_listed
             );
-            assert!(passes_uplink(testbed, ends.reverse().build_reset(1)));
+            assert_eq!(
+                passes_uplink(testbed, ends.reverse().build_reset(1)),
+                is_listed
+            );
             assert_eq!(passes_downlink(testbed, ends.build_syn()), is_listed);
         }
         testbed.advance(Duration::from_secs(2));

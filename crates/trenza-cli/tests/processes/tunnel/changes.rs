@@ -124,3 +124,27 @@ fn a_restart_with_another_inbound_list_ends_only_the_withdrawn_connection() {
     client.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
     client.read_exact(&mut [0; 8]).unwrap();
 }
+
+#[test]
+#[ignore = "needs root"]
+fn idle_connections_survive_a_restart_behind_connection_tracking() {
+    let mut network = Network::start_small(Table::new());
+    network
+        .device()
+        .add_rule("firewall", "input", "ct state invalid drop");
+    let listener = (network.backend.namespace).enter(|| TcpListener::bind((BACKEND, 443)).unwrap());
+    // Each has other sequence numbers.
+    let connections = [(); 20].map(|()| {
+        let client =
+            (network.device().namespace).enter(|| TcpStream::connect((BACKEND, 443)).unwrap());
+        (client, listener.accept().unwrap().0)
+    });
+    network.vehicles[0].agent.kill();
+    network.vehicles[0].start_agent();
+    wait_until("the first ping", || network.device().can_ping(BACKEND));
+    for (mut client, mut server) in connections {
+        server.write_all(b"order").unwrap();
+        client.set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+        client.read_exact(&mut [0; 5]).unwrap();
+    }
+}

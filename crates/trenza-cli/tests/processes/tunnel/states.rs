@@ -111,6 +111,24 @@ fn no_datagram_that_has_waited_through_a_pause_arrives() {
         std::thread::sleep(PAUSE);
         node.send_signal(Signal::CONT).unwrap();
         exchange_until(b"new");
+
+        // Nothing waits through these pauses. A busy machine may need over 1 s to resume, so one of three suffices.
+        let passes_first_datagram = |_| {
+            crate::pauses::pause_node(node);
+            std::thread::sleep(Duration::from_secs(4));
+            node.send_signal(Signal::CONT).unwrap();
+            std::thread::sleep(Duration::from_secs(1));
+            send_both_ways(b"one");
+            sockets.iter().all(|socket| {
+                socket
+                    .set_read_timeout(Some(Duration::from_secs(3)))
+                    .unwrap();
+                let mut buffer = [0; 3];
+                while socket.recv(&mut buffer).is_ok() && buffer != *b"one" {}
+                buffer == *b"one"
+            })
+        };
+        assert!((0..3).any(passes_first_datagram), "agent: {pauses_agent}");
     };
     std::thread::scope(|scope| {
         scope.spawn(|| check_pause(true));
