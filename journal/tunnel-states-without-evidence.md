@@ -11,4 +11,7 @@
 
 The time to an acknowledgment counts only once it passes the bound while the tunnel itself is not late. Counting it always would add a delayed ACK to every feed's age, and blame the service after each outage.
 
-**Cost.** A reset after a request without a response makes the feed `late` for up to 15 s, as with a forward. A connector learns of an idle vehicle's outage only 15 s after its first packet.
+An independent check found two faults in the first version. One datagram that expired in an outage made the connector refuse for good, so it now refuses only while a packet still awaits its confirmation.
+A closed socket's retransmissions kept a feed `late` for minutes beside its working successor, which now ends that fault.
+
+**Cost.** A hung connection goes unnoticed once the same device reaches the service on another. The connector refuses nothing for an agent of release 0.5. A reset after a request without a response makes the feed `late` for up to 15 s, as with a forward. A connector learns of an idle vehicle's outage only 15 s after its first packet.

@@ -44,8 +44,10 @@ pub(super) struct PeerStreams<S> {
     /// one, oldest first. No other class may carry those.
     stalled_classes: ClassSet,
     stalled_flows: LinkedHashMap<FlowKey, Class>,
-    /// The first write in another class since the vehicle was last heard.
+    /// The first write in another class since the vehicle was last heard, while any such packet awaits its confirmation.
     wait_time: Option<Instant>,
+    /// Without notices, a stalled class looks like a silent vehicle.
+    has_notice: bool,
 }
 
 impl<S: DatagramStream> PeerStreams<S> {
@@ -59,6 +61,7 @@ impl<S: DatagramStream> PeerStreams<S> {
             stalled_classes: ClassSet::default(),
             stalled_flows: LinkedHashMap::new(),
             wait_time: None,
+            has_notice: false,
         }
     }
 
@@ -120,7 +123,7 @@ impl<S: DatagramStream> PeerStreams<S> {
             if notice.is_first {
                 self.unbind_earlier_flows(number);
             }
-            self.stalled_classes = notice.stalled_classes;
+            (self.stalled_classes, self.has_notice) = (notice.stalled_classes, true);
             self.stalled_flows
                 .extend(notice.flow.map(|(class, flow)| (flow, class)));
             if self.stalled_flows.len() > MAX_STALLED_FLOW_COUNT {
@@ -187,7 +190,7 @@ impl<S: DatagramStream> PeerStreams<S> {
         };
         let path = &mut self.paths[entry.queue.class.index()];
         entry.queue.send_packet(now, path, packet);
-        if !self.stalled_classes.contains(entry.queue.class) {
+        if self.has_notice && !self.stalled_classes.contains(entry.queue.class) {
             let progress_time = self.get_progress_time();
             self.wait_time = Some(
                 self.wait_time
@@ -205,6 +208,13 @@ impl<S: DatagramStream> PeerStreams<S> {
             let path = &mut self.paths[entry.queue.class.index()];
             entry.queue.update(now, path);
             aborted.extend(entry.queue.is_reset_overdue(now, path).then_some(*number));
+        }
+        // Expired packets get no confirmation, so nothing would show the vehicle's return.
+        let is_waiting = |entry: &Entry<S>| {
+            entry.queue.held_bytes() > 0 && !self.stalled_classes.contains(entry.queue.class)
+        };
+        if !self.entries.values().any(is_waiting) {
+            self.wait_time = None;
         }
         for number in aborted {
             self.remove_stream(now, number, MAX_LAST_PACKET_AGE, counters);

@@ -50,8 +50,10 @@ struct FlowState {
     zero_window_time: Option<Instant>,
     /// When the vehicle last sent payload, unless the backend has since answered with some, or either has closed.
     input_time: Option<Instant>,
-    /// The backend has opened it, and so may end it in any way.
-    is_accepted: bool,
+    /// The backend has opened or closed it, and so may reset it.
+    is_reset_expected: bool,
+    /// A later connection has reached the service while this one waited. A closed socket retransmits for minutes.
+    is_replaced: bool,
 }
 
 impl FlowState {
@@ -68,7 +70,7 @@ impl FlowState {
     }
 
     fn record_segment(&mut self, now: Instant, packet: &Packet, tcp: Tcp) {
-        self.is_accepted |= tcp.is_syn && !tcp.is_opening;
+        self.is_reset_expected |= tcp.is_syn && !tcp.is_opening;
         let (start, count) = packet.get_sequence();
         let end = start.wrapping_add(count);
         let known_end =
@@ -97,6 +99,8 @@ impl FlowState {
         self.zero_window_time = tcp
             .has_zero_window
             .then(|| self.zero_window_time.unwrap_or(now));
+        self.is_reset_expected |= tcp.is_fin;
+        self.is_replaced &= self.get_wait_time().is_some();
         self.input_time
             .take_if(|_| tcp.is_fin || packet.headers.payload_length > 0);
     }
@@ -138,7 +142,8 @@ impl Feed {
             acknowledged_sequence: None,
             zero_window_time: None,
             input_time: None,
-            is_accepted: false,
+            is_reset_expected: false,
+            is_replaced: false,
         });
         state.send_time = now;
         if let Some(tcp) = tcp {
@@ -179,7 +184,8 @@ impl Feed {
                     .input_time
                     .is_some_and(|time| now - time < INPUT_TIMEOUT);
                 let wait_time = state.get_wait_time();
-                if !state.is_accepted && (has_input || is_first_answer && wait_time.is_some()) {
+                if !state.is_reset_expected && (has_input || is_first_answer && wait_time.is_some())
+                {
                     self.record_refusal(now, &flow, wait_time);
                 }
                 self.flows.remove(&flow);
@@ -194,12 +200,13 @@ impl Feed {
         if is_first_answer {
             let service = get_service(&flow);
             self.refusals.remove(&service);
-            // A program abandons a connection attempt without any packet.
-            self.flows.retain(|other, state| {
-                get_service(other) != service
-                    || state.acknowledged_sequence.is_some()
-                    || state.unacknowledged.is_empty()
-            });
+            // A program abandons a connection, or an attempt, without any packet.
+            for (other, state) in &mut self.flows {
+                let is_overdue =
+                    |time| state.acknowledged_sequence.is_none() || now > time + ANSWER_MARGIN;
+                state.is_replaced |= (other.local.0, get_service(other)) == (flow.local.0, service)
+                    && state.get_wait_time().is_some_and(is_overdue);
+            }
         }
     }
 
@@ -215,7 +222,7 @@ impl Feed {
         rtt: Duration,
     ) -> Option<(Instant, SocketAddr, ServiceFault)> {
         let waits = self.flows.iter().filter_map(|(flow, state)| {
-            let time = state.get_wait_time()?;
+            let time = state.get_wait_time().filter(|_| !state.is_replaced)?;
             let fault = state
                 .zero_window_time
                 .map_or(ServiceFault::Silent, |_| ServiceFault::Blocked);

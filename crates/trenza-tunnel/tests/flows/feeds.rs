@@ -117,3 +117,25 @@ fn the_backend_may_reset_or_abandon_a_connection_that_it_has_opened() {
     testbed.send_downlink(&ends.reverse().build_reset(1));
     assert_eq!(observe_feed(testbed, 3), (None, 0));
 }
+
+#[test]
+fn a_connection_that_a_later_one_has_replaced_is_no_fault() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    let first = hosts.uplink(5000, FEED_PORT);
+    open_feed(testbed, first);
+    testbed.send_uplink(&first.build_segment(2, b"x"));
+    assert_eq!(observe_feed(testbed, 3), (Some(ServiceFault::Silent), 3));
+    open_feed(testbed, hosts.uplink(5001, FEED_PORT));
+    testbed.send_uplink(&first.build_segment(2, b"x"));
+    assert_eq!(observe_feed(testbed, 3), (None, 0));
+}
+
+#[test]
+fn a_reset_after_the_services_close_is_no_fault() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(5000, FEED_PORT));
+    open_feed(testbed, ends);
+    testbed.send_downlink(&finish_tcp(ends.reverse().start_tcp(1).fin().ack(2), &[]));
+    testbed.send_uplink(&ends.build_segment(2, b"close_notify"));
+    testbed.send_downlink(&ends.reverse().build_reset(2));
+    assert_eq!(observe_feed(testbed, 3), (None, 0));
+}

@@ -234,3 +234,20 @@ fn short_outages_of_all_links_do_not_change_the_hub() {
     }
     assert_eq!(testbed.vehicle.get_stats().hub_change_count, 0);
 }
+
+#[test]
+fn a_datagram_that_expires_in_an_outage_leaves_the_vehicle_reachable() {
+    let (testbed, ends) = (
+        &mut start_testbed(1, 0),
+        list_hosts()[0].downlink(LISTED_PORT, 7),
+    );
+    wait_seconds(testbed, 2);
+    testbed.set_outage(true);
+    testbed.send_packet(false, &ends.build_udp(b"poll"));
+    wait_seconds(testbed, 26);
+    testbed.set_outage(false);
+    wait_seconds(testbed, 5);
+    testbed.send_packet(false, &ends.build_syn());
+    wait_seconds(testbed, 2);
+    assert_eq!(testbed.take_packets(false), [ends.build_syn()]);
+}
