@@ -90,6 +90,12 @@ pub enum Error {
     InvalidCertificate(PathBuf),
     #[error("cannot read {}", .0.display())]
     UnreadableList(PathBuf, #[source] Box<EndpointError>),
+    #[error(
+        "{} lacks the list of one of the directory's authorities, so that one's unrecorded certificates stay valid; \
+         append a gateway's applied-revocations.crl, and repeat the command",
+        .0.display()
+    )]
+    IncompleteLists(PathBuf),
     #[error("cannot extend {}: it has no list that this authority has signed", .0.display())]
     MissingList(PathBuf),
     #[error("cannot extend {}", .0.display())]

@@ -84,17 +84,19 @@ impl AuthorityDirectory {
                 }
             }
         }
-        self.extend_lists(lists, &mut certificates, &[])
+        self.extend_lists(lists, &mut certificates, &[]).map(drop)
     }
 
     /// Moves each of `certificates` to the list of its authority, unless that one's key is absent. Every
     /// authority also signs `lineage_entries`, since any may have issued a certificate that has no record.
+    /// Returns false if one cannot, because its list is missing.
     pub(super) fn extend_lists(
         &self,
         lists: &mut Lists,
         certificates: &mut Vec<CertificateDer<'static>>,
         lineage_entries: &[Vec<u8>],
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
+        let mut is_complete = true;
         let revoked = RevokedSet::from_lists(lists, &self.get_list_path())?;
         let mut signers = self.load_signers()?;
         let mut authorities = std::mem::take(&mut signers.earlier_intermediates);
@@ -110,10 +112,13 @@ impl AuthorityDirectory {
             let is_needed =
                 !lineage_entries.is_empty() && !revoked.lists_certificate(authority.certificate());
             if is_needed || !own.is_empty() {
-                self.extend_list(authority, lists, &own, lineage_entries)?;
+                match self.extend_list(authority, lists, &own, lineage_entries) {
+                    Err(Error::MissingList(_)) if own.is_empty() => is_complete = false,
+                    result => result?,
+                }
             }
         }
-        Ok(())
+        Ok(is_complete)
     }
 
     pub(super) fn stage_lists(&self, change: &mut Change, lists: &Lists) -> Result<(), Error> {

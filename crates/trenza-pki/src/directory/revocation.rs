@@ -123,7 +123,7 @@ impl AuthorityDirectory {
         let root = signers.anchors[0].clone();
         let (mut lists, mut remaining) =
             (read_lists(&self.get_list_path())?, certificates.to_vec());
-        self.extend_lists(&mut lists, &mut remaining, lineage_entries)?;
+        let is_complete = self.extend_lists(&mut lists, &mut remaining, lineage_entries)?;
         let certificate_count = certificates.len() - remaining.len();
         self.stage_lists(&mut change, &lists)?;
         let offline =
@@ -150,7 +150,7 @@ impl AuthorityDirectory {
             });
         let warning = match (offline.len(), remaining.len()) {
             (0, _) if needs_root => Some(Error::LostIntermediate(name)),
-            (0, 0) => None,
+            (0, 0) => (!is_complete).then(|| Error::IncompleteLists(self.get_list_path())),
             (0, count) => Some(Error::EarlierAuthority { name, count }),
             (count, _) => Some(Error::OfflineRoot { name, count }),
         };

@@ -260,3 +260,17 @@ fn a_replaced_authority_revokes_its_renewals_and_no_grant_of_the_new_one() {
     testbed.agents[0].start().unwrap();
     testbed.connect(0, Service::Monitor).unwrap();
 }
+
+#[test]
+fn a_missing_list_of_one_authority_blocks_no_revocation_under_another() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    let older = read_files(&testbed, &["pki/ca.crl"]);
+    run_cert(&testbed, "intermediate");
+    replace_file(&testbed, "pki/ca.crl", &older);
+    let output = create_cert_command(&testbed, "revoke --name ambulance-001")
+        .output()
+        .unwrap();
+    assert!(output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("lacks the list"));
+    assert_failure(&mut create_check_command(&testbed), "Revoked");
+}
