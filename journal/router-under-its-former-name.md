@@ -12,6 +12,6 @@ or the saved certificate shows the same vehicle. An intact certificate with anot
 
 **Rejected.** Deleting the renewed key when the files change: an operator who copies a wrong file and then the right one back would leave the vehicle with a certificate that may have expired.
 
-**Cost.** A new name resets every connection. A vehicle that is given another vehicle's invalid certificate goes off the air, where it used to keep its name.
+**Cost.** A new name resets every connection, and behind a connector also those that open in the few round trips before the new name has a session. A vehicle that is given another vehicle's invalid certificate goes off the air, where it used to keep its name.
 
 **Tests.** `identity/renaming.rs`.

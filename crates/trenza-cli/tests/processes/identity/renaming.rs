@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use rustix::process::Signal;
 use trenza::PeerIdentity;
-use trenza_testbed::{Service, Testbed};
+use trenza_testbed::{Connection, Service, Testbed, wait_for};
 
 use super::enrolment::start_server;
 use super::files::*;
@@ -34,6 +34,12 @@ fn find_start_name(testbed: &Testbed) -> Option<String> {
             .name()
             .to_owned(),
     )
+}
+
+/// Until the connector has issued a session to the new name, a connection is one of the former name, and is reset.
+fn connect_after_rename(testbed: &Testbed) -> Connection {
+    let connect = || Ok(testbed.connect(0, Service::Monitor).ok());
+    wait_for("a connection under the new name", connect).unwrap()
 }
 
 fn wait_for_new_certificate(testbed: &Testbed) {
@@ -120,7 +126,7 @@ fn a_renewal_in_progress_does_not_override_a_new_certificate() {
     });
     assert_eq!(get_remaining_days(&testbed.agents[0]), 100.0);
     assert_eq!(find_start_name(&testbed).unwrap(), "van");
-    testbed.connect(0, Service::Monitor).unwrap();
+    connect_after_rename(&testbed);
     let pending_key = testbed.agents[0].state_directory().join("renewal.key");
     wait_until("the removal of its key", || !pending_key.exists());
 }
@@ -137,7 +143,7 @@ fn an_open_connection_ends_with_the_former_name() {
         run_cert(&testbed, "issue --role vehicle --name van");
         copy_pair(&testbed, "pki/van", "pki/ambulance-001");
         assert_read_reset(&connection.client);
-        let connection = testbed.connect(0, Service::Monitor).unwrap();
+        let connection = connect_after_rename(&testbed);
         assert_delivery(&connection.client, &connection.server);
     }
 }
