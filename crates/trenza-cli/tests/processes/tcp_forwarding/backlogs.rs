@@ -259,7 +259,11 @@ fn messages_in_doubt_block_no_new_connection() {
     wait_until("the failover", || {
         testbed.find_gateway(0, Service::Records).unwrap() != index
     });
-    testbed.connect(0, Service::Records).unwrap();
+    // A listener that stops accepting still completes its pending accept.
+    for _ in 0..3 {
+        sleep(Duration::from_secs(1));
+        testbed.connect(0, Service::Records).unwrap();
+    }
 }
 
 /// docs/limits.md allows 8 KiB for each waiting connection, and 32 MiB for the messages in transit.
