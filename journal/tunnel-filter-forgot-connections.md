@@ -8,7 +8,7 @@ datagram opened it again. A connection that had been idle for 60 s was not reset
 **Cause.** TCP passed without state, so that it would survive a restart. The table of exceptions was shared with UDP and lost at a restart, and only a flow with a stream had sequence numbers.
 
 **Fix.** The filter tracks every TCP connection, and the table is only a cache. A segment of an unknown connection waits while the device gets an empty ACK like a keep-alive:
-an ACK in reply restores the entry, and a RST is discarded. `tunnel-listeners.json` has the ports that accepted the backend's connections, which tells who opened a restored one.
+an ACK in reply restores the entry, and a RST passes only if the segment had data. `tunnel-listeners.json` has the ports that accepted the backend's connections, which tells who opened a restored one.
 A UDP flow keeps its opener for as long as it lasts.
 
 The first probe had fixed numbers far outside the window. An independent check found that connection tracking on the way dropped it for 7 to 9 of 20 connections, so it now has the segment's own.
@@ -19,7 +19,7 @@ The first probe had fixed numbers far outside the window. An independent check f
 | Save the services that devices have used, and drop the rest | With a lost state directory, a download would hang for good. A service could still reach every port of its clients |
 | The kernel's connection tracking | It ends with a router's reboot, which the devices' connections survive |
 
-**Cost.** A scan with ACKs still sends a device an empty ACK for each port, and gets no answer. A backend whose connection the device has forgotten, and the agent too, gets a timeout instead of a reset.
+**Cost.** A scan with ACKs still sends a device an empty ACK for each port, and gets no answer. A scan with data learns which devices exist: discarding those resets too left a backend retransmitting for minutes after a vehicle's reboot.
 After a restart, nothing shows who opened a UDP flow.
 
 **Test.** `idle_connections_survive_a_restart_behind_connection_tracking`, `neither_many_other_flows_nor_a_restart_keep_a_withdrawn_connection_open`, `a_segment_of_an_unknown_connection_passes_only_once_the_device_has_confirmed_it`,

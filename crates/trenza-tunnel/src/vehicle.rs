@@ -207,6 +207,9 @@ impl<O: StreamOpener> Flows<O> {
         let held_segments = self.probes.take_segments(&packet);
         match self.filter.check_outbound(now, &packet, &self.options) {
             Verdict::Pass => self.uplink.send_packet(now, packet, &self.edge, device),
+            Verdict::Ignore if self.probes.holds_data(&packet) => {
+                self.uplink.send_packet(now, packet, &self.edge, device)
+            }
             Verdict::Ignore => {}
             _ => self.reset_sender(now, &packet, Direction::Uplink, device),
         }

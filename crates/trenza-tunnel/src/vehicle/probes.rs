@@ -1,7 +1,7 @@
 //! Asks a device whether it has a TCP connection that the filter does not know, as after a restart.
 //!
 //! Invariant: until the device has answered, it gets no byte that the backend has chosen but the addresses, ports
-//! and sequence numbers, and the backend learns nothing.
+//! and sequence numbers, and the backend learns only that a device has refused its data.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,6 +25,7 @@ struct HeldSegment {
     stream: StreamKey,
     packet: OwnedPacket,
     length: usize,
+    has_data: bool,
 }
 
 #[derive(Default)]
@@ -52,6 +53,7 @@ impl Probes {
             stream,
             packet: packet.to_owned(),
             length,
+            has_data: packet.get_sequence().1 > 0,
         });
         self.remove_old(now, counters);
         // Like a keep-alive, it draws an ACK (RFC 9293 section 3.8.4), and connection tracking on the way accepts it.
@@ -77,6 +79,12 @@ impl Probes {
         self.held = others;
         self.held_bytes -= matching.iter().map(|held| held.length).sum::<usize>();
         Vec::from_iter(matching.into_iter().map(|held| (held.stream, held.packet)))
+    }
+
+    /// Whether the backend has written on the flow of this `packet` from the device, and would keep retransmitting.
+    pub fn holds_data(&self, packet: &Packet) -> bool {
+        let flow = packet.get_flow(Direction::Uplink);
+        (self.held.iter()).any(|held| held.flow == flow && held.has_data)
     }
 
     /// Applies the limits on time and memory.

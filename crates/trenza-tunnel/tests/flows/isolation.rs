@@ -32,10 +32,7 @@ fn only_listed_flows_open_towards_the_vehicle() {
                 passes_downlink(testbed, ends.build_segment(1, b"x")),
                 is_listed
             );
-            assert_eq!(
-                passes_uplink(testbed, ends.reverse().build_reset(1)),
-                is_listed
-            );
+            assert!(passes_uplink(testbed, ends.reverse().build_reset(1)));
             assert_eq!(passes_downlink(testbed, ends.build_syn()), is_listed);
         }
         testbed.advance(Duration::from_secs(2));
@@ -278,11 +275,14 @@ fn a_segment_of_an_unknown_connection_passes_only_once_the_device_has_confirmed_
         let (header, payload) =
             etherparse::TcpHeader::from_slice(&probe[get_ip_length(probe)..]).unwrap();
         assert!(payload.is_empty() && header.ack && !header.syn && !header.rst);
-        assert!(
-            testbed
-                .send_uplink(&ends.build_reset(header.acknowledgment_number))
-                .is_empty()
-        );
+        // A writer learns that the device has rebooted, and a scan with ACKs gets no answer.
+        assert!(passes_uplink(
+            testbed,
+            ends.build_reset(header.acknowledgment_number)
+        ));
+        let scanned = hosts.uplink(23, 443);
+        testbed.send_downlink(&scanned.reverse().build_segment(7, b""));
+        assert!(testbed.send_uplink(&scanned.build_reset(1)).is_empty());
         assert!(testbed.vehicle_device.take_packets().is_empty());
         assert!(passes_uplink(testbed, ends.build_segment(1, b"")));
         assert_eq!(
