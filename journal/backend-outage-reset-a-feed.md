@@ -18,6 +18,6 @@ They report an instance that accepts. At the old limit, the connection is reset 
 Counting the configured connectors would be simpler, but they often share the service's host.
 
 **Cost.** After a long outage, a connection resumes with the kernel's next retransmission, which can take as long again as the outage, and at most 2 minutes. A gateway or agent of 0.5
-reports no alternatives, so one is presumed, as before. A connection whose first segment is unacknowledged keeps the old limit.
+reports no alternatives, so one is presumed, as before. A connection whose first segment, sent within 1 s of its opening, is never acknowledged keeps the old limit, since that is also how a full accept queue looks.
 
 **Tests.** `socket_addresses::silent_services`, `no_series_of_outages_resets_a_connection_without_an_alternative`.

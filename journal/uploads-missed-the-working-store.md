@@ -11,6 +11,8 @@
 Turns alone would make a file wait one backoff for each gateway. If a store fails before 64 KiB have arrived, the file therefore tries the next gateway at once, up to four in a round. Doing so after
 any failure would multiply the data that a full store wastes.
 
-**Cost.** While a shared store is down, each backoff has up to four short attempts instead of one.
+With more than four gateways, the search for the next had a backoff of its own, during which attempts repeated the first four. For uploads it now has none.
+
+**Cost.** `trenza send` still gives up after four rounds, which may be single attempts. While a shared store is down, each backoff has up to four short attempts instead of one.
 
 **Tests.** `gateway_choice::stores`, `refused_attempts_visit_the_gateways_in_turn_whichever_connections_are_released`.

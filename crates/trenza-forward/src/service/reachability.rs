@@ -22,6 +22,8 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CONFIRMATION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A first segment keeps new attempts back only for this long before its next retransmission.
 const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(2);
+/// A connection whose first segment is later than this counts as open: its host may have failed meanwhile.
+const MAX_OPENING_DURATION: Duration = Duration::from_secs(1);
 /// How long a connection waits for a silent host that nothing can replace.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(300);
 /// The probes start this many retransmissions before the limit, so that the evidence is ready by then.
@@ -36,12 +38,18 @@ pub fn wait_until_unreachable(
     slot: Option<WindowSlot>,
     has_message: bool,
 ) -> impl Future<Output = io::Error> {
-    let class = origin.class;
     // A Unix connection is in the accept queue already, and its host cannot fall silent.
     let slot = slot.filter(|_| !socket.stream.is_unix());
     // Boxed so that the task of an idle connection keeps no room for it.
-    let confirmation =
-        slot.map(|slot| Box::pin(wait_for_confirmation(socket, slot, class, has_message)));
+    let confirmation = slot.map(|slot| {
+        Box::pin(wait_for_confirmation(
+            service,
+            origin,
+            socket,
+            slot,
+            has_message,
+        ))
+    });
     async move {
         if let Some(confirmation) = confirmation
             && let Err(error) = confirmation.await
@@ -58,11 +66,13 @@ pub fn wait_until_unreachable(
 /// While the service accepts other connections, retransmissions only show that its queue is full.
 /// A complete message waits in any case, for as long as its handshake can be completed.
 async fn wait_for_confirmation(
+    service: &Service,
+    origin: &Origin,
     socket: &ProgramSocket,
     mut slot: WindowSlot,
-    class: ClassName,
     has_message: bool,
 ) -> io::Result<()> {
+    let (class, open_time) = (origin.class, Instant::now());
     if socket.wait_for_first_segment().now_or_never().is_none() {
         slot.set_held(false);
         slot.release_vehicle();
@@ -76,7 +86,12 @@ async fn wait_for_confirmation(
         slot.set_held(rto <= segment_age + MAX_RESERVATION_DURATION);
         if !(has_message || slot.is_service_accepting()) || start.elapsed() >= CONFIRMATION_TIMEOUT
         {
-            check_retransmissions(&info, class)?;
+            if start - open_time <= MAX_OPENING_DURATION {
+                check_retransmissions(&info, class)?;
+            } else if needs_probes(&info, class) {
+                slot.set_held(false);
+                Box::pin(wait_for_acknowledgment(service, origin, socket)).await?;
+            }
         }
         tokio::time::sleep(
             (start.elapsed() / 8).min(MAX_CONFIRMATION_CHECK_INTERVAL) + Duration::from_micros(500),

@@ -26,6 +26,9 @@ const MIN_SEARCH_DELAY: Duration = Duration::from_millis(250);
 const MAX_SEARCH_DELAY: Duration = Duration::from_secs(10);
 /// The other connections are kept for this long after the latest fault, in case it recurs.
 const RELEASE_DELAY: Duration = Duration::from_secs(10);
+/// The least time between two probes of a gateway that another's fault causes. Gateways that accept each
+/// probe and refuse each session would otherwise be tried in turn at the pace of the RTT.
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
 
 struct Candidate {
     lease: Lease,
@@ -40,6 +43,8 @@ struct Candidate {
     announcements: watch::Receiver<()>,
     /// It doubles with each recovery, since a gateway may be wrong about that.
     probe_delay: Duration,
+    /// When another gateway's fault may next cause a probe.
+    query_time: Instant,
     /// Completes when `fault` has ended.
     recovery: Option<BoxFuture<'static, ()>>,
 }
@@ -62,6 +67,7 @@ impl Candidate {
             is_unconfirmed: false,
             awaits_alternative: false,
             probe_delay: MIN_PROBE_DELAY,
+            query_time: Instant::now(),
             recovery: None,
         }
     }
@@ -243,7 +249,9 @@ impl<'a> DialerTask<'a> {
                     .iter_mut()
                     .filter(|each| each.fault == Some(fault));
                 others.for_each(|each| {
-                    each.start_recovery(Duration::ZERO, each.probe_delay, self.dialer)
+                    let delay = each.query_time.saturating_duration_since(Instant::now());
+                    each.query_time = Instant::now() + delay + MIN_QUERY_INTERVAL;
+                    each.start_recovery(delay, each.probe_delay, self.dialer)
                 });
             }
             let candidate = &mut self.candidates[index];
@@ -309,8 +317,10 @@ impl<'a> DialerTask<'a> {
         let is_diverted =
             current.is_some_and(|index| self.candidates[index].fault == Some(Fault::Diverted));
         let is_full = self.candidates.len() == MAX_CANDIDATE_COUNT;
+        // The senders' delays pace the search of uploads, whose attempts must not repeat a gateway meanwhile.
+        let is_paced = self.candidates.iter().any(|each| each.is_unconfirmed);
         // All gateways may share an overloaded service, to which handshakes would only add.
-        if lease.is_none() || is_full || is_diverted {
+        if lease.is_none() || is_full && !is_paced || is_diverted {
             self.search_time = Instant::now() + self.search_delay;
             self.search_delay = MAX_SEARCH_DELAY.min(2 * self.search_delay);
         }

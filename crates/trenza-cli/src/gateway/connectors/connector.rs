@@ -127,7 +127,7 @@ impl Connector {
         })
     }
 
-    /// `None` without a connection.
+    /// `None` without a connection, and for a process that is stopping, which refuses sessions.
     pub fn get_preference(&self, service: &Name, vehicle: Option<&Vehicle>) -> Option<Preference> {
         let refusal_time = vehicle
             .and_then(|each| {
@@ -138,7 +138,7 @@ impl Connector {
             })
             .filter(|time| time.elapsed() < REFUSAL_LIFETIME);
         self.inspect_state(|state| {
-            let announcement = state.announcement.as_ref()?;
+            let announcement = (state.announcement.as_ref()).filter(|each| !each.is_stopping)?;
             Some(Preference {
                 is_responsive: !state.is_silent,
                 lacks_recent_refusal: refusal_time

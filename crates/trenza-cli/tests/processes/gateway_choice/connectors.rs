@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use toml::toml;
 use trenza_testbed::{Service, Testbed, WAIT_TIMEOUT};
 use trenza_wire::protocol::{Request, Stream};
@@ -117,4 +118,20 @@ async fn an_abandoned_request_for_an_absent_connector_delays_no_retirement() {
     drop(stream);
     let _stream = Stream::open(&connection, &Request::Retire).await.unwrap();
     (tokio::time::timeout(WAIT_TIMEOUT, connection.closed()).await).unwrap();
+}
+
+#[test]
+fn a_forward_does_not_alternate_between_gateways_while_its_connector_stops() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    // A message that its service does not read prolongs the stop.
+    let message = testbed.connect(0, Service::Records).unwrap();
+    crate::connector::upgrade::fill_buffers(&message.client);
+    let connector = &mut testbed.connectors[0];
+    connector.send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(connector);
+    let log = testbed.agents[0].read_log();
+    let change_count = log.matches(r#"connected purpose="monitor""#).count();
+    assert!(change_count <= 3, "{log}");
 }

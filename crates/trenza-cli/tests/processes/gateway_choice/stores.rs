@@ -49,6 +49,23 @@ fn attempts_that_are_far_apart_visit_every_gateway_in_turn() {
 }
 
 #[test]
+fn successive_attempts_visit_more_gateways_than_stay_connected() {
+    let testbed = start_without_stores(8);
+    let mut gateways = HashSet::new();
+    for _ in 0..8 {
+        let status = get_status(&testbed.agents[0]);
+        gateways.insert(status["upload_connection"]["gateway"].to_string());
+        attempt_upload(&testbed);
+        wait_until("another gateway", || {
+            get_status(&testbed.agents[0])["upload_connection"]["gateway"]
+                != status["upload_connection"]["gateway"]
+        });
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert_eq!(gateways.len(), 8);
+}
+
+#[test]
 fn a_sender_backs_off_only_after_every_gateway_has_refused_its_file() {
     use FailureKind::{Interrupted, NotStored};
     let (testbed, mut kinds) = (start_without_stores(3), Vec::new());

@@ -20,22 +20,27 @@ fn start_backend(gateway_count: u8, connector_count: usize) -> Testbed {
 fn assert_feed_survives_outage_of_all_instances(gateway_count: u8, connector_count: usize) {
     run_in_namespace("true", || {
         let testbed = start_backend(gateway_count, connector_count);
-        let mut feed = testbed.connect(0, Service::Monitor).unwrap();
+        let feed = testbed.connect(0, Service::Monitor).unwrap();
+        let late_client = testbed.dial(0, Service::Monitor).unwrap();
+        let late_server = testbed.accept(Service::Monitor).unwrap();
+        sleep(Duration::from_secs(2));
         // Only the services listen on ephemeral ports. The client's packets come from such a port.
         run_successfully(Command::new("nft").arg(
             "add table inet outage; add chain inet outage input { type filter hook input priority 0; }; \
              add rule inet outage input tcp sport >= 32768 tcp dport >= 32768 drop",
         ));
-        feed.client.write_all(b"sample").unwrap();
+        for mut client in [&feed.client, &late_client] {
+            client.write_all(b"sample").unwrap();
+        }
         wait_for_status(&testbed.agents[0], "/forwards/0/service_state", "unhealthy");
         sleep(OUTAGE_DURATION);
         run_successfully(Command::new("nft").arg("delete table inet outage"));
-        feed.server
-            .set_read_timeout(Some(3 * WAIT_TIMEOUT))
-            .unwrap();
-        let mut received = [0; 6];
-        feed.server.read_exact(&mut received).unwrap();
-        assert_eq!(&received, b"sample");
+        for mut server in [&feed.server, &late_server] {
+            server.set_read_timeout(Some(3 * WAIT_TIMEOUT)).unwrap();
+            let mut received = [0; 6];
+            server.read_exact(&mut received).unwrap();
+            assert_eq!(&received, b"sample");
+        }
         assert_delivery(&feed.server, &feed.client);
     });
 }
