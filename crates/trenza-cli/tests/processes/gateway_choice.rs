@@ -24,6 +24,24 @@ fn set_gateways(testbed: &mut Testbed, gateways: impl IntoIterator<Item = impl T
         .unwrap();
 }
 
+/// Returns the index of the agent's best gateway, once it uses that. On a busy host its first handshake may
+/// end at another one, from which it would move during a test.
+fn start_on_best_gateway(testbed: &mut Testbed) -> usize {
+    let routes = testbed.network.relay.routes().iter();
+    let addresses = Vec::from_iter(routes.map(|route| route.listen.to_string()));
+    let index = trenza_proto::rank_gateways(&testbed.agents[0].name, &addresses)[0];
+    testbed.start().unwrap();
+    wait_until("the best gateway", || {
+        let is_best = |service| testbed.find_gateway(0, service).unwrap() == index;
+        let is_placed = Service::ALL.into_iter().all(is_best);
+        if !is_placed {
+            testbed.agents[0].start().unwrap();
+        }
+        is_placed
+    });
+    index
+}
+
 fn start_filtered_testbed<const COUNT: usize>() -> (Testbed, [UplinkFilter; COUNT]) {
     let mut testbed = create_clean_testbed(COUNT as u8, 1, 200);
     let filters = std::array::from_fn(|index| {

@@ -153,8 +153,7 @@ fn a_large_upload_returns_from_a_better_gateway_that_has_another_store() {
 #[ignore = "takes 70 s"]
 fn uploads_and_new_connections_return_to_a_restarted_gateway_once() {
     let mut testbed = create_clean_testbed(2, 1, 4);
-    testbed.start().unwrap();
-    let index = testbed.find_gateway(0, Service::Records).unwrap();
+    let index = super::start_on_best_gateway(&mut testbed);
     testbed.gateways[index].kill();
     wait_until("a failover", || {
         [Service::Monitor, Service::Records]

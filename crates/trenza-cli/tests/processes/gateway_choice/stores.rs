@@ -15,7 +15,7 @@ fn start_without_stores(gateway_count: u8) -> Testbed {
     for gateway in &mut testbed.gateways {
         gateway.remove_config_key("upload_store").unwrap();
     }
-    testbed.start().unwrap();
+    super::start_on_best_gateway(&mut testbed);
     wait_for_status(&testbed.agents[0], "/upload_connection/state", "connected");
     testbed
 }
