@@ -67,18 +67,25 @@ fn a_feed_is_reset_when_the_route_to_its_service_disappears() {
     }
     let listener = host.enter(|| TcpListener::bind("192.0.2.2:7000").unwrap());
     backend.enter(|| {
-        let mut testbed = create_clean_testbed(1, 1, 200);
+        let mut testbed = create_clean_testbed(2, 1, 200);
         let services = toml! { services = [{ name = "monitor", tcp = "192.0.2.2:7000" }] };
         testbed.gateways[0].remove_config_key("services").unwrap();
         testbed.gateways[0].merge_config(services).unwrap();
-        testbed.start().unwrap();
+        testbed.gateways[0].start().unwrap();
+        testbed.agents[0].start().unwrap();
         let mut client = testbed.dial(0, Service::Monitor).unwrap();
         let (server, _) = listener.accept().unwrap();
         assert_delivery(&client, &server);
 
+        // Without another instance of the service, the feed would wait for the route.
+        testbed.gateways[1].start().unwrap();
         backend.run_script("ip route add blackhole 192.0.2.2/32");
         client.write_all(b"sample").unwrap();
         assert_read_reset(&client);
+        assert_eq!(
+            testbed.connect(0, Service::Monitor).unwrap().gateway_index,
+            1
+        );
     });
 }
 
