@@ -30,6 +30,8 @@ pub(crate) enum EndpointEvent {
     Closed,
     /// Client: the gateway is draining or full, so dials should go elsewhere.
     Draining,
+    /// Client: the gateway has begun to report an overload.
+    Overloaded,
     /// Client: a token for later connections over this interface.
     Token(InterfaceId, Vec<u8>),
     /// Client: the gateway has acknowledged the INSTANCE frame.

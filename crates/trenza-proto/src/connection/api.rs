@@ -62,6 +62,11 @@ impl ConnectionRef<'_> {
         self.set_movable(true);
     }
 
+    /// Client: whether the gateway has reported an overload within the last second.
+    pub fn is_gateway_overloaded(&self) -> bool {
+        self.connection.has_overload_report(self.context)
+    }
+
     /// The next stream that the peer has opened.
     pub fn accept_stream(&mut self, direction: Direction) -> Option<StreamId> {
         self.connection.streams.accept_stream(direction)

@@ -79,6 +79,14 @@ impl Connection {
             && (!self.peer.overload_frame || context.links.peers.len() < MIN_CLIENT_COUNT)
     }
 
+    /// Whether the gateway reports an overload at present.
+    pub(super) fn has_overload_report(&self, context: &EndpointContext) -> bool {
+        self.registration.peer.is_some_and(|(peer, _)| {
+            (context.links.list_peer_links(peer))
+                .any(|link| link.overload.has_report_beyond(context.now))
+        })
+    }
+
     pub(super) fn handle_overload(
         &self,
         context: &mut EndpointContext,
@@ -92,6 +100,9 @@ impl Connection {
             .any(|link| link.overload.was_recently_severe(context.now))
         {
             presume_queue_at_all_gateways(context, queue_delay);
+        }
+        if !self.has_overload_report(context) {
+            (context.endpoint_events).push_back((self.handle, EndpointEvent::Overloaded));
         }
         let is_full = !queue_delay.is_zero() && bulk_rate <= MIN_BULK_RATE;
         for link in context.links.list_peer_link_ids(peer) {

@@ -241,6 +241,8 @@ impl Client {
                 }
             }
             EndpointEvent::Draining => self.avoid_gateway(core, handle, gateway),
+            // The round that was requested above measures it.
+            EndpointEvent::Overloaded => {}
             EndpointEvent::Token(interface, token) => {
                 let tokens = &mut self.gateways[gateway].tokens;
                 tokens.push_front((interface, token));

@@ -310,6 +310,7 @@ impl Server {
             EndpointEvent::Confirmed
             | EndpointEvent::InstanceAcknowledged
             | EndpointEvent::Draining
+            | EndpointEvent::Overloaded
             | EndpointEvent::Probe(..)
             | EndpointEvent::Echo(..)
             | EndpointEvent::Token(..) => {}

@@ -142,6 +142,11 @@ impl Connection {
         self.inspect(|_, entry| entry.is_stalled)
     }
 
+    /// Client: whether the gateway has reported an overload within the last second.
+    pub fn is_gateway_overloaded(&self) -> bool {
+        self.inspect(|connection, _| connection.is_gateway_overloaded())
+    }
+
     /// Whether new connections go to another gateway, and should replace this one.
     pub fn is_draining(&self) -> bool {
         self.inspect(|_, entry| entry.is_draining)
