@@ -10,6 +10,17 @@ use crate::{Instant, StreamId};
 const HEAVY_LOSS_RATE: f32 = 0.15;
 
 impl ConnectionRef<'_> {
+    /// Client: whether no regular link to the gateway works, while another gateway answers. The gateway has
+    /// failed unless that ends within 2 s.
+    pub fn is_gateway_silent(&self) -> bool {
+        let links = &self.context.links;
+        (self.connection.registration.peer).is_some_and(|(gateway, _)| {
+            (links.peers.get(gateway)).is_some_and(|peer| peer.is_suspected)
+                && (links.list_peer_links(gateway))
+                    .all(|link| link.policy().backup || !link.is_working())
+        })
+    }
+
     /// The progress of stream `id`, and the link that carries it. `None` once the sending half or
     /// the connection is gone.
     pub fn hop_status(&self, id: StreamId) -> Option<HopStatus> {

@@ -159,6 +159,11 @@ impl Connection {
             .await;
     }
 
+    /// Client: whether no regular link to the gateway works, while another gateway answers.
+    pub fn is_gateway_silent(&self) -> bool {
+        self.inspect(|connection, _| connection.is_gateway_silent())
+    }
+
     /// The events from now on.
     pub fn events(&self) -> Events {
         self.inspect(|connection, entry| {
