@@ -26,6 +26,8 @@ ENTRIES = [
     create_regression("stalls.check_idle_stream_after_failed_probe"),
     create_regression("stalls.check_idle_stream_at_gateway_crash"),
     create_regression("stalls.check_standard_stream_at_crash_with_medium_rtt"),
+    create_regression("direct.check_new_direct_connection_at_uplink_cut"),
+    create_regression("direct.check_direct_connections_at_gateway_pause"),
     create_check("stalls.check_direct_flow_at_uplink_cut", "the flow waits for the verdict"),
     create_check("stalls.check_direct_flow_with_links_to_different_gateways", "the flow waits for the verdict"),
     create_regression("stalls.check_backup_beside_isolated_gateway"),

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{Notify, broadcast, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -65,6 +65,8 @@ pub struct Dialer {
     connection: watch::Sender<Option<Connection>>,
     /// The ID of a connection, and its gateway's fault or `None` for a success.
     faults: mpsc::Sender<(u64, Option<Fault>)>,
+    /// Signals that the current connection's gateway is silent.
+    silence: Notify,
     /// The IDs of the connections that open UDP flows and uploads should leave.
     evictions: broadcast::Sender<u64>,
     /// Changes when the current gateway may have a connector that it had lacked.
@@ -107,6 +109,7 @@ impl Dialers {
             current: watch::Sender::new(None),
             connection: watch::Sender::new(None),
             faults,
+            silence: Notify::new(),
             evictions: broadcast::Sender::new(MAX_PENDING_FAULT_COUNT),
             announcements: watch::Sender::new(()),
             notice_time: Mutex::default(),
@@ -306,6 +309,15 @@ impl Dialer {
     pub fn report_diversion(&self, id: u64) {
         self.report_fault(Some(id), Fault::Diverted);
         self.evict_streams(id);
+    }
+
+    /// If the current gateway [is silent](Connection::is_gateway_silent), moves new streams for as long as
+    /// that lasts to one whose service has accepted a probe. Open streams stay.
+    pub fn avoid_silent_gateway(&self) {
+        let connection = self.connection.borrow().clone();
+        if connection.is_some_and(|each| each.is_gateway_silent()) {
+            self.silence.notify_one();
+        }
     }
 
     /// Records whether the gateway of the connection `id` takes new streams, even if it drains.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, OptionFuture, select_all};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use trenza::GatewayId;
 
 use super::pool::Pool;
@@ -29,6 +29,8 @@ const RELEASE_DELAY: Duration = Duration::from_secs(10);
 /// The least time between two probes of a gateway that another's fault causes. Gateways that accept each
 /// probe and refuse each session would otherwise be tried in turn at the pace of the RTT.
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a silent gateway's connection is checked for an answer.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Candidate {
     lease: Lease,
@@ -36,6 +38,8 @@ struct Candidate {
     fault: Option<Fault>,
     /// Another connection than the primary that is in use until a search has replaced it.
     is_superseded: bool,
+    /// Its gateway does not answer while another does, and has had no verdict yet.
+    is_silent: bool,
     /// It has refused a dialer that cannot probe it, and has had no success since.
     is_unconfirmed: bool,
     /// Its `recovery` has the longest delay, since no other gateway has had a success since its refusal.
@@ -54,6 +58,7 @@ enum Change {
     Superseded,
     Recovered,
     Announced,
+    Answered,
 }
 
 impl Candidate {
@@ -64,6 +69,7 @@ impl Candidate {
             is_primary,
             fault: None,
             is_superseded: false,
+            is_silent: false,
             is_unconfirmed: false,
             awaits_alternative: false,
             probe_delay: MIN_PROBE_DELAY,
@@ -88,6 +94,10 @@ impl Candidate {
             };
             self.start_recovery(delay, delay, dialer);
         }
+    }
+
+    fn get_fault(&self) -> Option<Fault> {
+        (self.fault).or((self.is_superseded || self.is_silent).then_some(Fault::Diverted))
     }
 
     fn clear_fault(&mut self) {
@@ -119,6 +129,11 @@ impl Candidate {
 
     async fn wait_for_change(&mut self) -> Change {
         let connection = &self.lease.connection;
+        let wait_for_answer = async {
+            while connection.is_gateway_silent() {
+                sleep(SILENCE_CHECK_INTERVAL).await;
+            }
+        };
         tokio::select! {
             biased;
             // The pool says when its primary is replaced.
@@ -128,6 +143,7 @@ impl Candidate {
             }
             Some(()) = OptionFuture::from(self.recovery.as_mut()) => Change::Recovered,
             Ok(()) = self.announcements.changed() => Change::Announced,
+            () = wait_for_answer, if self.is_silent => Change::Answered,
         }
     }
 }
@@ -184,6 +200,7 @@ impl<'a> DialerTask<'a> {
                     Some(fault) => self.record_fault(id, fault),
                     None => self.record_success(id),
                 },
+                () = self.dialer.silence.notified() => self.record_silence(),
                 (change, index) = wait_for_change => self.handle_change(index, change),
                 Some(result) = OptionFuture::from(self.search.as_mut()) => self.end_search(result),
                 () = sleep_until(self.search_time), if needs_search && !is_searching => self.start_search(),
@@ -211,9 +228,7 @@ impl<'a> DialerTask<'a> {
     }
 
     fn list_faults(&self) -> Vec<Option<Fault>> {
-        let get_fault =
-            |each: &Candidate| each.fault.or(each.is_superseded.then_some(Fault::Diverted));
-        self.candidates.iter().map(get_fault).collect()
+        self.candidates.iter().map(Candidate::get_fault).collect()
     }
 
     fn find_index(&self, id: u64) -> Option<usize> {
@@ -260,6 +275,13 @@ impl<'a> DialerTask<'a> {
         }
     }
 
+    fn record_silence(&mut self) {
+        for candidate in &mut self.candidates {
+            candidate.is_silent = candidate.lease.connection.is_gateway_silent();
+        }
+        self.release_time = Some(Instant::now() + RELEASE_DELAY);
+    }
+
     fn record_success(&mut self, id: u64) {
         for candidate in &mut self.candidates {
             if candidate.lease.connection.id() == id {
@@ -290,6 +312,10 @@ impl<'a> DialerTask<'a> {
                 self.release_time = Some(Instant::now() + RELEASE_DELAY);
             }
             Change::Announced => {}
+            Change::Answered => {
+                candidate.is_silent = false;
+                return;
+            }
         }
         if is_current {
             self.dialer.announcements.send_replace(());
@@ -298,7 +324,7 @@ impl<'a> DialerTask<'a> {
 
     fn start_search(&mut self) {
         let gateways = (self.candidates.iter())
-            .filter(|each| !each.is_superseded || each.fault.is_some())
+            .filter(|each| !each.is_superseded || each.is_silent || each.fault.is_some())
             .filter_map(|each| each.lease.connection.gateway());
         let avoided = Vec::from_iter(gateways.chain(self.history.list_avoided(Instant::now())));
         let pool = Arc::clone(&self.pool);
@@ -314,8 +340,8 @@ impl<'a> DialerTask<'a> {
             .dialer
             .get_connection_id()
             .and_then(|id| self.find_index(id));
-        let is_diverted =
-            current.is_some_and(|index| self.candidates[index].fault == Some(Fault::Diverted));
+        let is_diverted = (current.map(|index| &self.candidates[index]))
+            .is_some_and(|each| each.is_silent || each.fault == Some(Fault::Diverted));
         let is_full = self.candidates.len() == MAX_CANDIDATE_COUNT;
         // The senders' delays pace the search of uploads, whose attempts must not repeat a gateway meanwhile.
         let is_paced = self.candidates.iter().any(|each| each.is_unconfirmed);

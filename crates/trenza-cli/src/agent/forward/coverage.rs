@@ -2,16 +2,21 @@
 //!
 //! Invariant: after a stall, a connection gets its stream only once its connector, or a direct service's
 //! gateway, has answered since. If that had crashed meanwhile, nobody could tell whether the stream had arrived.
+//! A connection without a stream has sent nothing, so it takes another gateway without waiting for a verdict.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::time::sleep;
 use trenza::Connection;
+use trenza_wire::status::SessionState;
 
 use super::Forward;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Leaves time for a handshake between a gateway's suspicion and its verdict.
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the connections of a forward know about its latest stall.
 #[derive(Default)]
@@ -36,6 +41,7 @@ impl Forward {
                 continue;
             };
             coverage.stalled = Some(primary.clone());
+            self.avoid_silent_gateway();
             if let Some(Ok(session)) = self.client.session().now_or_never() {
                 let paths = primary.paths().into_iter();
                 let stall = (
@@ -54,10 +60,35 @@ impl Forward {
         }
     }
 
-    /// A connection whose working links all bar the forward's class is stalled for the forward.
+    /// Has another gateway's connection ready when the verdict resets a direct service's clients.
+    pub(super) async fn prepare_reconnections(self: Arc<Self>) {
+        loop {
+            sleep(SILENCE_CHECK_INTERVAL).await;
+            if !self.records.is_empty() {
+                self.avoid_silent_gateway();
+            }
+        }
+    }
+
+    /// A resumable stream needs no other connection than the standby.
+    fn avoid_silent_gateway(&self) {
+        if self.is_direct() {
+            self.dialer.avoid_silent_gateway();
+        }
+    }
+
+    fn is_direct(&self) -> bool {
+        self.get_session_state() == SessionState::Plain
+    }
+
+    /// A connection whose working links all bar the forward's class is stalled for the forward. So is one to
+    /// a direct service's silent gateway, whose backup link takes seconds to fail.
     fn find_stalled_primary(&self) -> Option<Connection> {
         let primary = self.dialer.watch_connection().borrow().clone();
-        primary.filter(|each| !self.can_carry_class(each) && each.close_reason().is_none())
+        primary.filter(|each| {
+            (!self.can_carry_class(each) || self.is_direct() && each.is_gateway_silent())
+                && each.close_reason().is_none()
+        })
     }
 
     /// Whether the forward has a connection, and none of its links works.
