@@ -1,7 +1,7 @@
 """Open bugs of congestion control, of backlogs, of the standby connection and of data use."""
 
 import pytest
-from entries import create_check, create_lab_run, run_entry
+from entries import create_check, create_lab_run, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
@@ -14,7 +14,7 @@ ENTRIES = [
     create_lab_run("many_flows_at_a_cell_edge", "simulate known_issues/many_flows_at_a_cell_edge 1 2 3", "flows stall on the weak link", strict=True),
     create_check("backlogs.check_video_beside_stopped_reader", "stream state counts as buffered bytes"),
     create_check("backlogs.check_transfer_beside_stopped_reader", "a vehicle's class has one window budget"),
-    create_check("standby.check_new_connections_after_loss_of_connector", "a new session waits for the primary"),
+    create_regression("standby.check_new_connections_after_loss_of_connector"),
     create_check("standby.check_standby_site_on_backup_links", "the standby moves only over a regular link"),
     create_check("idle_usage.check_idle_usage_with_link_costs", "dormancy needs the default link policy"),
     create_check("idle_usage.check_idle_usage_with_dead_gateway", "the vehicle keeps contacting the dead gateway"),

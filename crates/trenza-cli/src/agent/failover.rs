@@ -52,6 +52,15 @@ impl InstanceWatch {
         (reached.clone()).any(|(_, state)| matches!(state, ConnectorState::Silent { .. }))
             && reached.all(|(_, state)| *state != ConnectorState::Answering)
     }
+
+    /// Whether the gateway of `connection` has reported its silence, and another that the vehicle reaches hears it.
+    fn is_heard_only_elsewhere(&self, connection: &Connection) -> bool {
+        let reports = self.reports.lock().unwrap();
+        let mut reached = reports.iter().filter(|(each, _)| !each.is_stalled());
+        (reached.clone()).any(|(each, state)| {
+            each.id() == connection.id() && matches!(state, ConnectorState::Silent { .. })
+        }) && reached.any(|(_, state)| *state == ConnectorState::Answering)
+    }
 }
 
 impl Failover {
@@ -109,6 +118,19 @@ impl Failover {
         watches.insert(instance, Arc::downgrade(&watch));
         watch.sessions.lock().unwrap().extend(session);
         watch
+    }
+
+    /// Leaves the forward's gateway if only another one hears its connector. A session request would wait
+    /// there until the gateway's dial has timed out.
+    pub fn leave_isolated_gateway(&self) {
+        let Some(current) = self.dialer.watch_connection().borrow().clone() else {
+            return;
+        };
+        let watches = self.watches.lock().unwrap();
+        let mut watches = watches.values().filter_map(Weak::upgrade);
+        if watches.any(|watch| watch.is_heard_only_elsewhere(&current)) {
+            self.dialer.report_unreachable(Some(current.id()));
+        }
     }
 
     async fn follow_session(self: Arc<Self>) {

@@ -2,10 +2,11 @@
 //! connector.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::FutureExt;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use trenza::resumable::{
     Client, ClientConfig, Receiver, Sender, Session, SessionError, StreamKind,
 };
@@ -20,6 +21,8 @@ use crate::agent::failover::InstanceWatch;
 use crate::config::ForwardConfig;
 
 pub(super) const SHUTDOWN_REASON: &str = "the agent is stopping";
+/// How often a stream that waits for a session checks whether its gateway hears the connector.
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Starts asking each of the dialer's gateways for a session with the forward's service.
 pub fn create_client(config: &ForwardConfig, dialer: &Arc<Dialer>) -> Result<Client> {
@@ -113,6 +116,7 @@ impl Forward {
                 biased;
                 result = self.client.wait_for_session(connection.as_ref()) => return result,
                 Ok(()) = connections.changed() => {}
+                () = sleep(ISOLATION_CHECK_INTERVAL) => self.failover.leave_isolated_gateway(),
             }
         }
     }
