@@ -66,6 +66,42 @@ def check_messages_at_gateway_crash_beside_a_feed(has_trigger: bool) -> None:
         )
 
 
+def check_first_messages_after_unseen_gateway_crash(
+    has_trigger: bool, has_connector: bool = False
+) -> None:
+    """A forward that was idle during an outage sends its next message to no process that has ended in it."""
+    # Each forward gets one message, so that together they sample the first 3 s after the outage.
+    services = [
+        Service(7000 + index, has_connector=has_connector) for index in range(60)
+    ]
+    testbed, link, received = Testbed(services, gateway_count=2), Link(300), []
+    testbed.start_agent([link])
+    for service in services:
+        start_thread(receive_messages, testbed.listeners[service], received)
+    time.sleep(5)
+    link.is_blocked = True
+    time.sleep(3)
+    for daemon in testbed.connectors + testbed.gateways if has_trigger else []:
+        daemon.stop_process()
+        if not has_connector:
+            shutil.rmtree(f"{daemon.name}.state")
+        daemon.start_process()
+    time.sleep(7)
+    link.is_blocked = False
+    for service in services:
+        with socket.create_connection(("127.3.0.1", service.port)) as client:
+            client.sendall(service.name.encode())
+        time.sleep(0.05)
+    wait_until(lambda: len(received) >= len(services), 40)
+    assert sorted(received) == [service.name.encode() for service in services], (
+        f"{len(received)} of {len(services)} messages have arrived"
+    )
+
+
+def check_first_messages_after_unseen_site_crash(has_trigger: bool) -> None:
+    check_first_messages_after_unseen_gateway_crash(has_trigger, has_connector=True)
+
+
 def check_large_message_at_gateway_stop(
     has_trigger: bool, has_connector: bool = False
 ) -> None:

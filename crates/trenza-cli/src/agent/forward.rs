@@ -117,7 +117,7 @@ impl Forward {
                     format!("feed-{}-{}", config.service, config.listen).replace(':', "-");
                 forward.open_feed_marker(state_directory.join(marker_name));
                 (forward.tcp_listeners).spawn(Arc::clone(&forward).serve_tcp(listener));
-                (forward.dialer).spawn_task(Arc::clone(&forward).prepare_reconnections());
+                (forward.dialer).spawn_task(Arc::clone(&forward).monitor_coverage());
             }
             Listener::Udp(socket) => {
                 forward = create(socket.local_addr()?)?;

@@ -15,14 +15,16 @@ use trenza_wire::status::SessionState;
 use super::Forward;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
-/// Leaves time for a handshake between a gateway's suspicion and its verdict.
-const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a forward looks for a stall while no connection waits. A link takes about as long to fail.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the connections of a forward know about its latest stall.
 #[derive(Default)]
 pub(super) struct Coverage {
-    /// The primary connection, from its stall until its successor or it has been confirmed.
-    stalled: Option<Connection>,
+    /// The ID of the primary connection, from its stall until its successor or it has been confirmed.
+    stalled_id: Option<u64>,
+    /// Whether the session may be older than the stall, because no connection was waiting then.
+    is_session_stale: bool,
     /// The primary's ID and its latest packet, when a connector last answered through the standby.
     detour: Option<(u64, Option<trenza_proto::Instant>)>,
 }
@@ -33,14 +35,19 @@ impl Forward {
         let (mut coverage, mut has_waited) = (self.coverage.lock().await, false);
         loop {
             let Some(primary) = self.find_stalled_primary() else {
-                let Some(connection) = coverage.stalled.clone() else {
+                let Some(stalled_id) = coverage.stalled_id else {
                     return;
                 };
-                self.confirm_primary(&connection).await;
+                if coverage.is_session_stale && !self.invalidate_session() {
+                    sleep(CHECK_INTERVAL).await;
+                    continue;
+                }
+                coverage.is_session_stale = false;
+                self.confirm_primary(stalled_id).await;
                 (*coverage, has_waited) = (Coverage::default(), false);
                 continue;
             };
-            coverage.stalled = Some(primary.clone());
+            coverage.stalled_id = Some(primary.id());
             self.avoid_silent_gateway();
             if let Some(Ok(session)) = self.client.session().now_or_never() {
                 let paths = primary.paths().into_iter();
@@ -55,19 +62,36 @@ impl Forward {
                 // The client repeats the request through the standby, unless that is stalled too.
                 self.client.replace_session(session.label(), &primary);
             }
-            has_waited = true;
+            (coverage.is_session_stale, has_waited) = (false, true);
             sleep(CHECK_INTERVAL).await;
         }
     }
 
-    /// Has another gateway's connection ready when the verdict resets a direct service's clients.
-    pub(super) async fn prepare_reconnections(self: Arc<Self>) {
+    /// Records the stalls in which no connection waits, and sends nothing for them until one does. It also has
+    /// another gateway's connection ready when a verdict resets a direct service's clients.
+    pub(super) async fn monitor_coverage(self: Arc<Self>) {
         loop {
-            sleep(SILENCE_CHECK_INTERVAL).await;
-            if !self.records.is_empty() {
-                self.avoid_silent_gateway();
+            sleep(IDLE_CHECK_INTERVAL).await;
+            if let Ok(mut coverage) = self.coverage.try_lock()
+                && let Some(primary) = self.find_stalled_primary()
+            {
+                (coverage.stalled_id, coverage.is_session_stale) = (Some(primary.id()), true);
+                coverage.detour.take_if(|_| !self.has_working_standby());
+                if !self.records.is_empty() {
+                    self.avoid_silent_gateway();
+                }
             }
         }
+    }
+
+    /// Makes new streams wait for a connector's next answer. Returns false if no gateway can take the request.
+    fn invalidate_session(&self) -> bool {
+        let Some(Ok(session)) = self.client.session().now_or_never() else {
+            return true;
+        };
+        let primary = self.dialer.watch_connection().borrow().clone();
+        let connection = primary.or_else(|| self.dialer.endpoint.standby().now_or_never()?.ok());
+        (connection.inspect(|each| self.client.replace_session(session.label(), each))).is_some()
     }
 
     /// A resumable stream needs no other connection than the standby.
@@ -96,18 +120,19 @@ impl Forward {
         (self.find_stalled_primary()).is_some_and(|primary| primary.is_stalled())
     }
 
-    /// The stall of `connection` has ended, or the dialer has replaced it.
-    async fn confirm_primary(&self, connection: &Connection) {
+    /// The stall of the connection `id` has ended, or the dialer has replaced it.
+    async fn confirm_primary(&self, id: u64) {
         let mut primary = self.dialer.watch_connection();
-        let is_replaced =
-            |each: &Option<Connection>| each.as_ref().map(Connection::id) != Some(connection.id());
+        let is_replaced = |each: &Option<Connection>| each.as_ref().map(Connection::id) != Some(id);
+        // The dialer's next connection repeats the session's request.
+        let Some(connection) = primary.borrow().clone().filter(|each| each.id() == id) else {
+            return;
+        };
         match self.client.session().now_or_never() {
-            // The dialer's next connection repeats the session's request.
-            _ if is_replaced(&primary.borrow()) => {}
             // The session may have come through the standby, from a connector of another site.
             Some(Ok(_)) => self.client.repeat_session_request(),
             // The request may wait for a standby that has failed.
-            None => self.client.replace_session(&[], connection),
+            None => self.client.replace_session(&[], &connection),
             // Another connection's handshake with a restarted gateway ends this one's stall too.
             Some(Err(_)) => tokio::select! {
                 _ = connection.ping_peer() => {}
