@@ -6,6 +6,7 @@ mod dispatcher;
 mod host_probes;
 mod order_gate;
 mod queue;
+mod socket_threads;
 mod sources;
 mod udp_status;
 mod unix;
@@ -18,9 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use socket2::Socket;
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_util::task::AbortOnDropHandle;
 use trenza_wire::values::HostPort;
 
 use self::addresses::AddressCache;
@@ -29,6 +28,7 @@ use self::dispatcher::Dispatcher;
 pub use self::dispatcher::WindowSlot;
 use self::host_probes::HostProbes;
 pub use self::order_gate::OrderGate;
+use self::socket_threads::SocketThreads;
 use self::sources::Sources;
 pub use self::sources::{bind_source, list_ephemeral_ports, list_spare_ports};
 use self::unix::UNIX_ADDRESS;
@@ -38,10 +38,6 @@ pub use super::udp::ports::{PortLease, UdpService, UdpSources};
 
 /// For a name's first lookup, and for a service that accepts no connection.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Threads that search for one service's source ports at a time.
-const THREAD_COUNT: usize = 2;
-/// Vehicles are hashed to queues that take turns, so that one's burst delays few of the others.
-const QUEUE_COUNT: usize = 256;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ServiceAddress {
@@ -83,8 +79,7 @@ pub struct ServiceDialer {
     host_probes: Arc<tokio::sync::Mutex<HostProbes>>,
     sources: Arc<Sources>,
     dispatcher: Arc<Dispatcher>,
-    threads: Arc<Semaphore>,
-    queues: Arc<[Semaphore; QUEUE_COUNT]>,
+    threads: Arc<SocketThreads>,
 }
 
 impl ServiceDialer {
@@ -105,8 +100,7 @@ impl ServiceDialer {
             host_probes: Arc::default(),
             sources: Arc::new(Sources::new(source_addresses, udp_sources)),
             dispatcher: Arc::default(),
-            threads: Arc::new(Semaphore::new(THREAD_COUNT)),
-            queues: Arc::new(std::array::from_fn(|_| Semaphore::new(THREAD_COUNT))),
+            threads: Arc::default(),
         }
     }
 
@@ -171,30 +165,16 @@ impl ServiceDialer {
         self.open_socket(vehicle_name, open).await
     }
 
-    /// Uses another thread, because the kernel's search for a free port can take milliseconds.
     async fn open_socket<T: Send + 'static>(
         &self,
         vehicle_name: &str,
         open: impl FnOnce(&Sources) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let hash = hash_name(vehicle_name);
-        let Self {
-            sources,
-            threads,
-            queues,
-            ..
-        } = self.clone();
-        // The caller's own task could wait for its poll budget while it holds a permit.
-        let task = tokio::spawn(async move {
-            let _queue_permit = queues[hash as usize % QUEUE_COUNT].acquire().await;
-            let thread_permit = threads.acquire_owned().await;
-            tokio::task::spawn_blocking(move || {
-                let _thread_permit = thread_permit;
-                open(&sources)
-            })
-            .await?
-        });
-        AbortOnDropHandle::new(task).await?
+        let sources = Arc::clone(&self.sources);
+        (self
+            .threads
+            .submit_request(hash_name(vehicle_name), move || open(&sources)))
+        .await
     }
 }
 
