@@ -17,3 +17,8 @@ The stall ends with any connection's first answer, so the next message took the 
 **Cost.** A forward's first connection after a stall waits one round trip through a connector, and two for a direct service. A stall of under 250 ms can go unrecorded; a crash in it counts as one with the message in transit.
 
 **Tests.** `first_messages_after_unseen_gateway_crash` and `first_messages_after_unseen_site_crash`. Each lost 6 or 7 of 60 messages without the fix.
+
+## A pause of the agent
+
+The same check paused the agent, restarted its gateway, and wrote 10 messages. All were lost: a pause is no stall, so they left at once on the old connection.
+A forward now compares the endpoint's count of pauses before each stream, and treats a new one as a stall. That count includes a suspend. **Test:** `messages_at_crash_during_agent_pause`.

@@ -102,6 +102,29 @@ def check_first_messages_after_unseen_site_crash(has_trigger: bool) -> None:
     check_first_messages_after_unseen_gateway_crash(has_trigger, has_connector=True)
 
 
+def check_messages_at_crash_during_agent_pause(has_trigger: bool) -> None:
+    """Messages that wait for a paused agent go to no process that has ended during the pause."""
+    services = [RECORDS, Service(7002, has_connector=True)]
+    testbed, received = Testbed(services, gateway_count=2), []
+    agent = testbed.start_agent([Link(40)])
+    for service in services:
+        start_thread(receive_messages, testbed.listeners[service], received)
+    time.sleep(3)
+    agent.process.send_signal(signal.SIGSTOP)
+    for daemon in testbed.connectors + testbed.gateways if has_trigger else []:
+        daemon.stop_process()
+        daemon.start_process()
+    for service in services:
+        with socket.create_connection(("127.3.0.1", service.port)) as client:
+            client.sendall(service.name.encode())
+    time.sleep(3)
+    agent.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: len(received) >= len(services), 30)
+    assert sorted(received) == [service.name.encode() for service in services], (
+        f"only {received} have arrived"
+    )
+
+
 def check_large_message_at_gateway_stop(
     has_trigger: bool, has_connector: bool = False
 ) -> None:

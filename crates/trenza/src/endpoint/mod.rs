@@ -97,6 +97,11 @@ impl Endpoint {
         }
     }
 
+    /// How often a worker has not run for over 1 s. What a peer has said before a pause may no longer hold.
+    pub fn count_pauses(&self) -> u32 {
+        self.0.workers.iter().map(|each| each.count_pauses()).sum()
+    }
+
     /// A client's standby connection: a `realtime` connection to another gateway than
     /// [`connect`](Self::connect) uses, which all callers share. It waits while there is none: until
     /// `connect` has reached a gateway, and for ever with only one. Call it again once the connection is

@@ -51,6 +51,11 @@ impl Entry {
 }
 
 impl Worker {
+    /// It includes the present one, if this call is the first activity after it.
+    pub fn count_pauses(&self) -> u32 {
+        self.lock().0.pauses.pause_count()
+    }
+
     /// The end of the last pause, which is now if this call is the first activity after one.
     pub fn find_pause_end(&self) -> Option<std::time::Instant> {
         let pause_end = self.lock().0.pauses.last_pause_end()?;

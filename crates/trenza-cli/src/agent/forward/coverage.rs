@@ -1,7 +1,8 @@
 //! Keeps new TCP connections out of an outage.
 //!
-//! Invariant: after a stall, a connection gets its stream only once its connector, or a direct service's
-//! gateway, has answered since. If that had crashed meanwhile, nobody could tell whether the stream had arrived.
+//! Invariant: after a stall or a pause of the agent, a connection gets its stream only once its connector, or a
+//! direct service's gateway, has answered since. If that had crashed meanwhile, nobody could tell whether the
+//! stream had arrived.
 //! A connection without a stream has sent nothing, so it takes another gateway without waiting for a verdict.
 
 use std::sync::Arc;
@@ -25,6 +26,8 @@ pub(super) struct Coverage {
     stalled_id: Option<u64>,
     /// Whether the session may be older than the stall, because no connection was waiting then.
     is_session_stale: bool,
+    /// The endpoint's pauses that have been recorded as stalls.
+    pause_count: u32,
     /// The primary's ID and its latest packet, when a connector last answered through the standby.
     detour: Option<(u64, Option<trenza_proto::Instant>)>,
 }
@@ -34,17 +37,23 @@ impl Forward {
     pub(super) async fn wait_for_coverage(&self) {
         let (mut coverage, mut has_waited) = (self.coverage.lock().await, false);
         loop {
+            let pause_count = self.dialer.endpoint.count_pauses();
+            if std::mem::replace(&mut coverage.pause_count, pause_count) != pause_count {
+                let id = (self.dialer.watch_connection().borrow().as_ref()).map(Connection::id);
+                (coverage.stalled_id, coverage.is_session_stale) = (id, true);
+                (coverage.detour, has_waited) = (None, false);
+            }
             let Some(primary) = self.find_stalled_primary() else {
-                let Some(stalled_id) = coverage.stalled_id else {
-                    return;
-                };
                 if coverage.is_session_stale && !self.invalidate_session() {
                     sleep(CHECK_INTERVAL).await;
                     continue;
                 }
                 coverage.is_session_stale = false;
+                let Some(stalled_id) = coverage.stalled_id else {
+                    return;
+                };
                 self.confirm_primary(stalled_id).await;
-                (*coverage, has_waited) = (Coverage::default(), false);
+                (coverage.stalled_id, coverage.detour, has_waited) = (None, None, false);
                 continue;
             };
             coverage.stalled_id = Some(primary.id());
