@@ -62,6 +62,8 @@ struct Node {
     connections: TaskTracker,
     /// Holds a token for each stream that carries a user's data.
     flows: TaskTracker,
+    /// Cancelled after the first quarter of a drain, so that a message which begins has the rest to complete.
+    message_cutoff: CancellationToken,
     /// Becomes true in the last phase of a drain.
     is_stopping: watch::Sender<bool>,
     /// Cancelled after that phase. Each task with a token of `connections` then ends at once.
@@ -161,6 +163,7 @@ async fn serve(
         reloads: watch::Sender::default(),
         connections: TaskTracker::new(),
         flows: TaskTracker::new(),
+        message_cutoff: CancellationToken::new(),
         is_stopping: watch::Sender::default(),
         stop: CancellationToken::new(),
     });
@@ -344,7 +347,12 @@ impl Gateway {
         let deadline = tokio::time::Instant::now() + timeout;
         self.node.flows.close();
         let flow_timeout = timeout.saturating_sub(STOPPING_DURATION);
-        let _ = tokio::time::timeout(flow_timeout, self.node.flows.wait()).await;
+        let wait_for_flows = async {
+            let _ = tokio::time::timeout(timeout / 4, self.node.flows.wait()).await;
+            self.node.message_cutoff.cancel();
+            self.node.flows.wait().await;
+        };
+        let _ = tokio::time::timeout(flow_timeout, wait_for_flows).await;
         self.node.is_stopping.send_replace(true);
         let _ = tokio::time::timeout_at(deadline, self.node.connections.wait()).await;
     }

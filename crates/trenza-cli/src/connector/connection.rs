@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use trenza::resumable::{Accepted, Receiver, Sender};
+use trenza::resumable::{Accepted, Receiver, Sender, StreamKind};
 use trenza::{Class, Connection};
 use trenza_forward::service::{Origin, PlainStreams, export_states};
 use trenza_tunnel::SessionClaim;
@@ -183,7 +183,11 @@ async fn accept_pipe(
             }
             context.waiting_streams.start_stream(context, id);
         }
-        Accepted::Stream { mut sender, .. } if context.stop_records.is_stopped() => {
+        Accepted::Stream {
+            mut sender, kind, ..
+        } if context.stop_records.is_stopped()
+            || (context.drain.is_cancelled() && kind == StreamKind::Bytes && tunnel.is_none()) =>
+        {
             sender.reset(Refusal::ConnectorStopped as u64);
         }
         Accepted::Stream {

@@ -1,7 +1,7 @@
 //! What a connector still does after SIGTERM.
 //!
-//! Invariant: the process exits only when no message can be in transit to it, or after
-//! [`DRAIN_TIMEOUT`]. A client that has written and closed would not see the reset at that exit.
+//! Invariant: it accepts no new message, and begins none late, since its exit could cut that off. It exits
+//! once those that it has begun are delivered, or after [`DRAIN_TIMEOUT`]. A closed client sees no reset.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 use trenza::resumable::StreamKind;
+use trenza_wire::protocol::Refusal;
 
 use super::ConnectorContext;
 
@@ -16,7 +17,7 @@ use super::ConnectorContext;
 /// new connection waits at the agent.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Three round trips of a satellite link, in which an agent learns that its session has ended, and
-/// its last streams arrive. A connection without input for this long is idle.
+/// its last streams are refused. A connection without input for this long is idle.
 const TRANSIT_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -33,6 +34,9 @@ pub async fn drain_streams(context: &ConnectorContext) {
     loop {
         let (now, mut streams) = (Instant::now(), context.streams.list_streams());
         streams.retain(|stream| {
+            if now >= start + TRANSIT_TIMEOUT && stream.is_unused() {
+                (stream.handle).reset_if_unread(Refusal::ConnectorStopped as u64);
+            }
             let offset = stream.handle.received_offset();
             let latest = progress.entry(stream.handle.id()).or_insert((offset, now));
             if latest.0 != offset {

@@ -45,6 +45,11 @@ pub struct StreamRequest {
 }
 
 impl OpenStream {
+    /// Whether it has no TCP connection that has carried a byte in either direction.
+    pub fn is_unused(&self) -> bool {
+        !matches!(self.socket.get(), Some(RelaySocket::Tcp(socket)) if !socket.is_unused())
+    }
+
     /// Whether the vehicle's program has ended its direction, or the service lacks some of its bytes.
     pub fn has_undelivered_input(&self) -> bool {
         self.handle.has_unread_input_or_fin()

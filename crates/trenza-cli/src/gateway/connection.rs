@@ -399,7 +399,7 @@ impl Session {
         }
     }
 
-    /// A stream that has given its service no byte when the gateway stops is refused, so its agent keeps it.
+    /// A stream that has given its service no byte at the drain's cutoff is refused, so its agent keeps it.
     async fn serve_tcp(
         &self,
         name: &Name,
@@ -410,8 +410,15 @@ impl Session {
         let service = self.node.services.find(name, Protocol::Tcp)?;
         let socket = OnceLock::<Arc<ProgramSocket>>::new();
         let mut is_stopping = self.node.is_stopping.subscribe();
+        // An agent that knows of the drain opens only the streams of open `realtime` clients.
+        let is_late_feed = origin.class == ClassName::Realtime
+            && origin.ticket.is_none()
+            && self.node.flows.is_closed();
         let wait_for_stop = async {
-            drop(is_stopping.wait_for(|each| *each).await);
+            tokio::select! {
+                () = self.node.message_cutoff.cancelled(), if !is_late_feed => {}
+                _ = is_stopping.wait_for(|each| *each) => {}
+            }
             socket.get().is_none_or(|each| each.is_unused())
         };
         let (send, receive) = (&mut stream.send, &mut stream.receive);

@@ -114,8 +114,13 @@ impl<'a> Record<'a> {
         self.activity.notify_one();
         let decide = async {
             if self.probe_after_failure().await.permits_reset() {
-                let is_limit = Refusal::find(&error) == Some(Refusal::SocketLimit);
-                return is_limit && count < MAX_MOVE_COUNT && self.wait_for_move(route_id).await;
+                return count < MAX_MOVE_COUNT
+                    && match Refusal::find(&error) {
+                        Some(Refusal::SocketLimit) => self.wait_for_move(route_id).await,
+                        // That connector has also ended its session.
+                        Some(Refusal::ConnectorStopped) => true,
+                        _ => false,
+                    };
             }
             self.feed_flow.record_failed_attempt(&error);
             if count == 0 {

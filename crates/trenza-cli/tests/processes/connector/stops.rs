@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use trenza_emulator::{Direction, LinkConfig};
 use trenza_testbed::{LinkSpec, Node, Service, Testbed, TestbedConfig};
 
-use crate::operations::{assert_read_reset, assert_successful_exit, generate_bytes, wait_until};
+use crate::operations::*;
 use crate::support::{PROGRAM, set_outages};
 
 /// Its link has an RTT of 300 ms, so many messages are in transit.
@@ -95,6 +95,70 @@ fn check_rolling_restart(connector_count: usize) {
     );
 }
 
+/// The link needs 20 s for the backlog, so one message would be in progress at the end of the drain.
+fn check_stop_during_backlog(connector_count: usize) {
+    const MESSAGE_COUNT: u8 = 12;
+    const MESSAGE_LENGTH: usize = 400_000;
+    let mut testbed = create_clean_testbed(1, 1, 2);
+    if connector_count > 0 {
+        testbed.add_connectors(connector_count).unwrap();
+    }
+    (testbed.gateways[0].merge_config(toml::toml! { drain_timeout_s = 8 })).unwrap();
+    testbed.start().unwrap();
+    testbed.connect(0, Service::Records).unwrap();
+    let mut nodes = match connector_count {
+        0 => std::mem::take(&mut testbed.gateways),
+        _ => std::mem::take(&mut testbed.connectors),
+    };
+    let (testbed, is_done) = (&testbed, &AtomicBool::new(false));
+    let (sender, results) = std::sync::mpsc::channel();
+    let mut indices = scope(|scope| {
+        for index in 0..MESSAGE_COUNT {
+            scope.spawn(move || send_message(testbed, &vec![index; MESSAGE_LENGTH]));
+        }
+        scope.spawn(move || {
+            while let Ok(mut server) = testbed.accept(Service::Records)
+                && !is_done.load(Relaxed)
+            {
+                let sender = sender.clone();
+                scope.spawn(move || {
+                    let mut message = Vec::new();
+                    // A refused connection ends in a reset, without a byte.
+                    drop(server.read_to_end(&mut message));
+                    if let Some(&index) = message.first() {
+                        let _ = sender.send((index, message.len()));
+                    }
+                });
+            }
+        });
+        let _guard = scopeguard::guard((), |()| {
+            is_done.store(true, Relaxed);
+            drop(testbed.dial(0, Service::Records));
+        });
+        let receive_index = || {
+            let (index, length) = results.recv_timeout(Duration::from_secs(60)).unwrap();
+            assert_eq!(length, MESSAGE_LENGTH, "message {index} was cut off");
+            index
+        };
+        let first_index = receive_index();
+        restart_node(&mut nodes[0]);
+        let later_indices = (1..MESSAGE_COUNT).map(|_| receive_index());
+        Vec::from_iter(later_indices.chain([first_index]))
+    });
+    indices.sort_unstable();
+    assert_eq!(indices, Vec::from_iter(0..MESSAGE_COUNT));
+}
+
+#[test]
+fn a_stopping_connector_begins_no_message_that_its_exit_cuts_off() {
+    check_stop_during_backlog(1);
+}
+
+#[test]
+fn a_draining_gateway_begins_no_message_that_its_exit_cuts_off() {
+    check_stop_during_backlog(0);
+}
+
 #[test]
 fn a_restart_of_the_only_connector_loses_no_message() {
     check_rolling_restart(1);
@@ -103,6 +167,23 @@ fn a_restart_of_the_only_connector_loses_no_message() {
 #[test]
 fn a_rolling_restart_of_connectors_loses_no_message() {
     check_rolling_restart(2);
+}
+
+#[test]
+fn an_open_client_whose_request_meets_a_stopping_connector_is_served() {
+    let mut testbed = start_distant_testbed(2);
+    let mut clients = Vec::new();
+    for index in 0..2 {
+        // The agent learns of the stop half a round trip later.
+        testbed.connectors[index].send_signal(Signal::TERM).unwrap();
+        clients.push(testbed.dial(0, Service::Records).unwrap());
+        clients[index].write_all(b"request").unwrap();
+        let (mut server, mut request) = (testbed.accept(Service::Records).unwrap(), [0; 7]);
+        server.read_exact(&mut request).unwrap();
+        assert_delivery(&server, &clients[index]);
+        assert_successful_exit(&mut testbed.connectors[index]);
+        testbed.connectors[index].start().unwrap();
+    }
 }
 
 #[test]
