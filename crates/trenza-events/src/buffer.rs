@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use trenza_wire::status::LogCursor;
 
-use crate::record::{Cursors, MAX_CURSOR_COUNT, Record};
+use crate::record::{Cursors, HELD_LOGS, MAX_CURSOR_COUNT, Record};
 
 #[derive(Clone, Default)]
 pub struct Buffer {
@@ -21,9 +21,8 @@ impl Buffer {
     }
 
     pub fn insert_record(&mut self, log_id: i64, record: Record, max_count: usize) {
-        for (scope, cursor) in record.list_cursors(log_id) {
-            self.advance_cursor(scope, cursor);
-        }
+        let position = record.position;
+        self.advance_cursor(HELD_LOGS, LogCursor { log_id, position });
         self.records
             .insert((log_id, record.position), Arc::new(record));
         if self.records.len() > max_count {

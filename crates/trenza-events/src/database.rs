@@ -91,7 +91,9 @@ FROM events WHERE vehicle = 'self' ORDER BY id LIMIT ?2 ON CONFLICT DO NOTHING";
 const DELETE_UNNAMED_EVENTS: &str = "
 DELETE FROM events WHERE rowid IN (SELECT rowid FROM events WHERE vehicle = 'self' ORDER BY id LIMIT ?1)";
 
-const RECORD_COLUMNS: &str = "position, vehicle, id, time_ms, content, source_id, source_position";
+/// A copied record's source may be ahead of this history's cursor, and a peer must not get more than that.
+const RECORD_COLUMNS: &str = "position, vehicle, id, time_ms, content, source_id,
+min(source_position, (SELECT position FROM cursors WHERE scope = vehicle AND log_id = source_id))";
 
 /// Why the file cannot be read or written.
 #[derive(Debug, thiserror::Error)]

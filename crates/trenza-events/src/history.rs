@@ -14,7 +14,7 @@ use trenza_wire::status::{Event, EventList, LogCursor};
 
 use crate::database::{Database, DatabaseError, Result};
 use crate::own_log::OwnLog;
-use crate::record::{Batch, CursorList, HELD_LOGS, Options, Record};
+use crate::record::{Batch, CursorList, HELD_LOGS, Options, Record, SourceCursors};
 
 /// After this time without an answer from the disk, the history continues in memory.
 const DISK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -117,12 +117,25 @@ impl History {
         self.activity.notify_one();
     }
 
+    /// Takes a peer's `sources`, once all its logs have been merged in `generation`, unless that has ended.
+    pub fn merge_source_cursors(&self, sources: SourceCursors, generation: u64) {
+        let mut log = self.log.lock().unwrap();
+        for (vehicle, cursors) in sources.0 {
+            for (log_id, position) in cursors {
+                if log.generation == generation {
+                    (log.buffer).advance_cursor(&vehicle, LogCursor { log_id, position });
+                    self.activity.notify_one();
+                }
+            }
+        }
+    }
+
     /// How far this history has each log.
     pub async fn read_log_cursors(self: &Arc<Self>) -> CursorList {
         self.read_source_cursors(HELD_LOGS).await
     }
 
-    /// How far the logs of `vehicle` have been copied, here or into any log that this history has.
+    /// How far the logs of `vehicle` have been copied into this history.
     pub async fn read_source_cursors(self: &Arc<Self>, vehicle: &str) -> CursorList {
         let scope = vehicle.to_owned();
         let read = move |history: &Self, database: Option<&mut Database>| {
@@ -157,7 +170,10 @@ impl History {
             let range = (start.log_id, start.position)..=(start.log_id, i64::MAX);
             let buffered = log.buffer.records.range(range).map(|(_, record)| &**record);
             let buffered = buffered.filter(|record| record.position > start.position);
-            records.extend(buffered.take(max_count).cloned());
+            records.extend(buffered.take(max_count).map(|record| Record {
+                source: record.source.filter(|_| start.log_id == log.end.log_id),
+                ..record.clone()
+            }));
             records.sort_unstable_by_key(|record| record.position);
             records.truncate(max_count);
             let last_position = records.last().map_or(0, |record| record.position);

@@ -10,6 +10,7 @@
 //! - A cursor covers only records that the history has, or that its limits have removed. So a copy
 //!   [waits](History::wait_for_capacity) while the buffer is filled, a failed read is an error, and
 //!   the loss of the file begins a new [generation](History::get_generation) without cursors.
+//!   A peer's cursors of a vehicle's logs count only [after all of its logs](SourceCursors).
 
 mod buffer;
 mod database;
@@ -22,5 +23,5 @@ mod tests;
 
 pub use self::database::DatabaseError;
 pub use self::history::History;
-pub use self::record::{Batch, CursorList, Cursors, Options, RETENTION_MS, Record};
+pub use self::record::{Batch, CursorList, Cursors, Options, RETENTION_MS, Record, SourceCursors};
 pub use self::stalls::merge_stalls;

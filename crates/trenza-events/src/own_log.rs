@@ -38,6 +38,9 @@ impl OwnLog {
     pub fn append_record(&mut self, mut record: Record) {
         self.end.position += 1;
         record.position = self.end.position;
+        if let Some(source) = record.source {
+            self.buffer.advance_cursor(&record.vehicle, source);
+        }
         (self.buffer).insert_record(self.end.log_id, record, self.max_buffered_count);
     }
 

@@ -62,15 +62,6 @@ pub struct Record {
     pub source: Option<LogCursor>,
 }
 
-impl Record {
-    /// The cursors that the record advances in the log `log_id`, with their scopes.
-    pub(crate) fn list_cursors(&self, log_id: i64) -> impl Iterator<Item = (&str, LogCursor)> {
-        let position = self.position;
-        let source = self.source.map(|source| (self.vehicle.as_str(), source));
-        std::iter::once((HELD_LOGS, LogCursor { log_id, position })).chain(source)
-    }
-}
-
 /// Successive records of one log. Those that were replaced or removed are missing.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 pub struct Batch {
@@ -78,4 +69,22 @@ pub struct Batch {
     pub end: LogCursor,
     /// In the order of their positions.
     pub records: Vec<Record>,
+}
+
+/// How far a peer's records say that it has each vehicle's logs. They hold here only once this history has
+/// all that the peer has, since the earlier events may be in any of its logs.
+#[derive(Default)]
+pub struct SourceCursors(pub(crate) BTreeMap<String, Cursors>);
+
+impl SourceCursors {
+    /// Adds those of the records in `batch`.
+    pub fn add_batch(&mut self, batch: &Batch) {
+        for record in &batch.records {
+            if let Some(source) = record.source {
+                let cursors = self.0.entry(record.vehicle.clone()).or_default();
+                let position = cursors.entry(source.log_id).or_default();
+                *position = source.position.max(*position);
+            }
+        }
+    }
 }

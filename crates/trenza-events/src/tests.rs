@@ -213,6 +213,38 @@ async fn a_file_that_is_lost_in_use_is_filled_again() {
 }
 
 #[tokio::test]
+async fn a_copy_of_a_later_log_passes_on_no_cursor_of_its_vehicle() {
+    let directory = tempfile::tempdir().unwrap();
+    let open = |name| open_history(&directory.path().join(name), 1 << 20);
+    let (origin, copy) = (open("a"), open("b"));
+    let source = LogCursor {
+        log_id: 7,
+        position: 2,
+    };
+    origin.append_event("a", create_change(0), Some(source));
+    let start = LogCursor {
+        position: 0,
+        ..origin.get_log_end()
+    };
+    let (batch, mut sources) = (
+        origin.read_log(start, 1, 10, 0).await.unwrap(),
+        SourceCursors::default(),
+    );
+    sources.add_batch(&batch);
+    copy.merge_batch(batch, 0).await;
+    let read_source = async || copy.read_log(start, 1, 10, 0).await.unwrap().records[0].source;
+    for _ in 0..2 {
+        assert!(copy.read_source_cursors("a").await.cursors.is_empty());
+        assert!(read_source().await.is_none());
+        copy.flush().await;
+    }
+    copy.merge_source_cursors(sources, 0);
+    copy.flush().await;
+    assert_eq!(copy.read_source_cursors("a").await.cursors, [(7, 2)].into());
+    assert_eq!(read_source().await.map(|each| each.position), Some(2));
+}
+
+#[tokio::test]
 async fn a_backlog_waits_for_the_disk() {
     let directory = tempfile::tempdir().unwrap();
     let [source, target] =

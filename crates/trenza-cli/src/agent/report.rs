@@ -7,7 +7,7 @@ mod feed_history;
 mod monitor;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -151,11 +151,11 @@ impl Agent {
             let id = connection.as_ref().map(Connection::id);
             let report = async {
                 if let Some(connection) = &connection {
-                    let has_reported_feed = AtomicBool::default();
+                    let (has_reported_feed, generation) = Default::default();
                     tokio::select! {
-                        () = self.send_reports(connection, &has_reported_feed) => {}
+                        () = self.send_reports(connection, &has_reported_feed, &generation) => {}
                         _ = self.send_heartbeats(connection, &has_reported_feed) => {}
-                        () = self.send_events(connection) => {}
+                        () = self.send_events(connection, &generation) => {}
                     }
                 }
                 std::future::pending().await
@@ -198,13 +198,19 @@ impl Agent {
         }
     }
 
-    /// Keeps one report in flight at a time, so that none queue up during an outage.
-    async fn send_reports(&self, connection: &Connection, has_reported_feed: &AtomicBool) {
+    /// Keeps one report in flight at a time, so that none queue up during an outage. Each answer has
+    /// the `history_generation` of the gateway's events.
+    async fn send_reports(
+        &self,
+        connection: &Connection,
+        has_reported_feed: &AtomicBool,
+        history_generation: &AtomicU8,
+    ) {
         let mut samples = self.reporter.sample.subscribe();
         self.update_sample();
         loop {
             let (report, send_time) = (self.build_report(), Instant::now());
-            let result = self.send_report(connection, &report).await;
+            let mut result = self.send_report(connection, &report).await;
             let has_failed = result.is_err();
             has_reported_feed.store(report.feed.age_ms.is_some(), Relaxed);
             let is_due = |sample: &VehicleReport| {
@@ -217,7 +223,20 @@ impl Agent {
                 send_time.elapsed().as_secs() >= interval_s.into()
             };
             // Dropping `result` earlier would cost a packet that stops the gateway's answer.
-            drop(samples.wait_for(is_due).await);
+            let read_answer = async {
+                let mut answer = [history_generation.load(Relaxed)];
+                if let Ok(receive) = &mut result
+                    && receive.read(&mut answer).await.is_ok()
+                {
+                    history_generation.store(answer[0], Relaxed);
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = read_answer => {}
+                () = async { drop(samples.wait_for(is_due).await) } => {}
+            }
         }
     }
 

@@ -333,8 +333,9 @@ impl Session {
             .record_report(&self.limits.vehicle.name, report);
         // Dropping the stream before its end would tell the agent that the report has failed.
         stream.receive.read(&mut [0]).await?;
-        // Any byte asks for heartbeats.
-        stream.send.write_all(&[0]).await?;
+        // Any byte asks for heartbeats. A change of its value asks for the events that this node has lost.
+        let generation = self.node.fleet.events.history.get_generation() as u8;
+        stream.send.write_all(&[generation]).await?;
         Ok(stream.send.finish()?)
     }
 

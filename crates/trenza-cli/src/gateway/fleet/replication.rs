@@ -1,7 +1,8 @@
 //! Copies the event history between nodes, on the second stream of a connection that polls a peer.
 //!
 //! Invariant: a node receives each record once. It follows the present log of each peer, and asks one
-//! peer at a time for the logs of processes that it does not reach.
+//! peer at a time for the logs of processes that it does not reach. A vehicle's cursors advance only
+//! after such a relay is complete, so the vehicle repeats whatever a peer has lost before that.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -12,7 +13,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use trenza::Connection;
-use trenza_events::{Batch, Cursors, History};
+use trenza_events::{Batch, Cursors, History, SourceCursors};
 use trenza_wire::protocol::{read_message, write_message};
 use trenza_wire::status::LogCursor;
 
@@ -38,6 +39,9 @@ struct Answer {
     log_id: i64,
     batches: Vec<Batch>,
     is_complete: bool,
+    /// Whether the peer has records that it cannot read now, or has just lost.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_read_error: bool,
 }
 
 pub struct Replication {
@@ -61,8 +65,13 @@ impl Replication {
         loop {
             let query: Query = read_message(&mut receive, MAX_MESSAGE_LENGTH).await?;
             let (generation, own) = (self.history.get_generation(), self.history.get_log_end());
+            let mut has_read_error = false;
             let ends = match query.is_relay {
-                true => self.history.read_log_cursors().await.cursors,
+                true => {
+                    let list = self.history.read_log_cursors().await;
+                    has_read_error = !list.is_complete;
+                    list.cursors
+                }
                 false => [(own.log_id, own.position)].into(),
             };
             let (mut batches, mut room) = (Vec::new(), MAX_RECORD_COUNT);
@@ -72,7 +81,10 @@ impl Replication {
                     let start = LogCursor { log_id, position };
                     let batch = self.history.read_log(start, end_position, room, generation);
                     // The peer keeps its cursor, and asks again.
-                    let Ok(batch) = batch.await else { break };
+                    let Ok(batch) = batch.await else {
+                        has_read_error = true;
+                        break;
+                    };
                     room -= batch.records.len();
                     batches.push(batch);
                 }
@@ -81,6 +93,7 @@ impl Replication {
                 log_id: own.log_id,
                 batches,
                 is_complete: room > 0,
+                has_read_error: has_read_error || self.history.get_generation() != generation,
             };
             write_message(&mut send, &answer).await?;
         }
@@ -90,6 +103,10 @@ impl Replication {
         let (mut send, mut receive) = connection.open_bi().await?;
         let (mut cursors, mut cursor_generation) = (Cursors::new(), None);
         let (mut relay_time, mut is_relay, mut has_backlog) = (None, false, false);
+        // `sources` are valid while neither history is replaced, which changes its present log.
+        let (mut sources, mut source_scope) = (SourceCursors::default(), None);
+        // Whether the latest answer has reached the end of the peer's present log, which a relay skips.
+        let mut has_present_log = false;
         loop {
             let generation = self.history.get_generation();
             if cursor_generation.replace(generation) != Some(generation) {
@@ -116,10 +133,19 @@ impl Replication {
                 .lock()
                 .unwrap()
                 .insert(answer.log_id, Instant::now());
+            let scope = (generation, answer.log_id);
+            if source_scope.replace(scope) != Some(scope) {
+                (sources, has_present_log) = (SourceCursors::default(), false);
+            }
             for batch in answer.batches {
+                sources.add_batch(&batch);
                 cursors.insert(batch.end.log_id, batch.end.position);
                 self.history.merge_batch(batch, generation).await;
             }
+            if is_relay && answer.is_complete && !answer.has_read_error && has_present_log {
+                (self.history).merge_source_cursors(std::mem::take(&mut sources), generation);
+            }
+            has_present_log = !is_relay && answer.is_complete;
             cursors.retain(|log_id, _| *log_id == answer.log_id);
             relay_time = match relay_time {
                 None => Some(Instant::now() + FOLLOW_TIMEOUT),

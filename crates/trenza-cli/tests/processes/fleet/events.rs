@@ -462,3 +462,48 @@ fn a_vehicle_refills_a_history_that_is_deleted_in_use() {
     assert_delivery(&monitor.client, &monitor.server);
     wait_for_event(gateway, json!({"id": event["id"]}));
 }
+
+#[test]
+fn a_vehicle_without_a_new_event_refills_a_history() {
+    let feed = MeasuredFeed::start(Route::DIRECT_TCP, 1, |_| {});
+    let gateways = &feed.testbed.gateways;
+    let event = wait_for_event(&gateways[0], json!({"type": "agent", "state": "started"}));
+    // The events of the start end, and the gateways store them.
+    sleep(Duration::from_secs(15));
+    for gateway in gateways {
+        gateway.send_signal(Signal::STOP).unwrap();
+    }
+    for gateway in gateways {
+        std::fs::remove_file(gateway.state_directory().join("events.db")).unwrap();
+    }
+    for gateway in gateways {
+        gateway.send_signal(Signal::CONT).unwrap();
+    }
+    // An open file would keep its content.
+    sleep(Duration::from_secs(12));
+    for gateway in gateways {
+        wait_for_event(gateway, json!({"id": event["id"]}));
+    }
+}
+
+#[test]
+fn a_vehicle_repeats_what_a_gateway_has_lost_before_its_peer_had_a_copy() {
+    let mut testbed = create_cluster(2, 1);
+    testbed.gateways[0].start().unwrap();
+    testbed.agents[0].start().unwrap();
+    let pattern = json!({"type": "agent", "state": "started"});
+    let event = wait_for_event(&testbed.gateways[0], pattern);
+    sleep(Duration::from_secs(3));
+    // Later events are in another log of the gateway, which a peer copies first.
+    testbed.gateways[0].start().unwrap();
+    let mut monitor = None;
+    wait_until("a connection to the new process", || {
+        monitor = testbed.connect(0, Service::Monitor).ok();
+        monitor.is_some()
+    });
+    let later_event = wait_for_event(&testbed.gateways[0], json!({"type": "feed"}));
+    testbed.gateways[1].start().unwrap();
+    wait_for_event(&testbed.gateways[1], json!({"id": later_event["id"]}));
+    testbed.gateways[0].kill();
+    wait_for_event(&testbed.gateways[1], json!({"id": event["id"]}));
+}

@@ -3,6 +3,8 @@
 //! Invariant: the stream exists only while a regular link answers. A link's answers are overdue before
 //! it fails, so the stream is reset before a backup link would take its bytes.
 
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -40,11 +42,20 @@ struct GatewayState {
 }
 
 impl Agent {
-    /// Runs while `connection` carries the reports.
-    pub(in crate::agent::report) async fn send_events(&self, connection: &Connection) {
+    /// Runs while `connection` carries the reports. `history_generation` changes when its gateway loses events.
+    pub(in crate::agent::report) async fn send_events(
+        &self,
+        connection: &Connection,
+        history_generation: &AtomicU8,
+    ) {
         let (recorder, mut gateway) = (&self.reporter.recorder, GatewayState::default());
         let mut samples = self.reporter.sample.subscribe();
+        let mut known_generation = 0;
         while samples.changed().await.is_ok() {
+            let generation = history_generation.load(Relaxed);
+            if std::mem::replace(&mut known_generation, generation) != generation {
+                gateway = GatewayState::default();
+            }
             let end = recorder.history.get_log_end();
             let is_retry_due = (gateway.retry_time).is_some_and(|time| Instant::now() >= time)
                 && recorder.get_store_error().is_none();
