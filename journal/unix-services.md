@@ -4,7 +4,7 @@
 
 | How a service learns of an abort | Result |
 | --- | --- |
-| `ECONNRESET`, by a close with unread input | Not built: it needs a byte from the service, and a monitor's service may send none |
+| `ECONNRESET`, by a close with unread input | Not enough: it needs a byte from the service, and a monitor's service may send none. It was [added later](#whether-an-abort-can-be-an-error) |
 | A trailer or a control message at a clean end | Not built: every service would have to parse it |
 | A clean end is a shutdown, and the relay closes only after the service | Kept. A killed process closes, so the safe answer needs no code to run |
 
@@ -34,6 +34,12 @@ unread input, or is a connection that was never accepted. The relay is the conne
 | Has read the service's greeting | End of file |
 | Has read the greeting's last byte only with `MSG_PEEK` | `ECONNRESET` |
 
-**Partial fixes, not built.** A relay that always leaves the service's latest byte unread, and reads it before a clean close, turns each abort and kill into an error once the service has sent anything.
-That does nothing for a service that only reads, and the socket would stay readable, so the relay would need a peek for each read. Holding a message until it is complete would hide a client's abort, but not a kill
+**The partial fix.** The relay leaves the service's latest byte unread, and reads it before a clean end. Each abort and kill is then an error. With `SO_PEEK_OFF`, a peek skips that byte and reports
+`EAGAIN`, the end and errors as a read does. The offset stays with the socket, so an upgrade in place needs no new state. It costs one system call for each read of the service's output and two for each connection, and none for its input.
+
+**Only after a short write.** The byte keeps its whole buffer charged to the service, and `unix_writable` is false while a quarter of `SO_SNDBUF` is in use. A service that polls before it writes, as Python's does with a timeout,
+would then wait for ever. The relay cannot read the peer's `SO_SNDBUF` without a scan of all sockets, so it assumes the least, 4,608 bytes, and retains a byte only from a burst of up to 192.
+Tests: `each_byte_is_read_once_and_a_retained_one_blocks_no_writer`, `a_service_that_has_answered_reads_an_abort_and_a_crash_as_errors`.
+
+That does nothing for a service that only reads (`silent_unix_service_reads_an_abort_as_an_error`). Holding a message until it is complete would hide a client's abort, but not a kill
 during the write, and cannot serve a feed.

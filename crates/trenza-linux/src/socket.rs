@@ -62,3 +62,30 @@ pub fn grow_receive_buffer(socket: &Socket, length: libc::c_int) -> io::Result<(
         .peek(&mut [std::mem::MaybeUninit::uninit()])
         .map(drop)
 }
+
+/// The index of the unread byte at which the next `MSG_PEEK` begins, or -1 if each begins at the first (socket(7)).
+pub fn get_peek_offset(socket: &Socket) -> io::Result<libc::c_int> {
+    let mut offset: libc::c_int = 0;
+    let mut size = size_of_val(&offset) as libc::socklen_t;
+    let (level, option, pointer) = (
+        libc::SOL_SOCKET,
+        libc::SO_PEEK_OFF,
+        (&raw mut offset).cast(),
+    );
+    // SAFETY: `pointer` is valid for `size` bytes.
+    match unsafe { libc::getsockopt(socket.as_raw_fd(), level, option, pointer, &raw mut size) } {
+        0 => Ok(offset),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// See [`get_peek_offset`]. Each peek then adds its length to the offset, and each read subtracts its own.
+pub fn set_peek_offset(socket: &Socket, offset: libc::c_int) -> io::Result<()> {
+    let (pointer, size) = ((&raw const offset).cast(), size_of_val(&offset) as _);
+    let (level, option) = (libc::SOL_SOCKET, libc::SO_PEEK_OFF);
+    // SAFETY: `pointer` is valid for `size` bytes.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, pointer, size) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}

@@ -10,6 +10,15 @@ SERVICE = Service(7000)
 
 def check_unix_service_reads_an_abort_as_an_error(has_trigger: bool) -> None:
     """A service that has greeted reads an error after its client's abort, as one on TCP does."""
+    check_abort(has_trigger, b"2")
+
+
+def check_silent_unix_service_reads_an_abort_as_an_error(has_trigger: bool) -> None:
+    """So does a service that has written nothing."""
+    check_abort(has_trigger, b"")
+
+
+def check_abort(has_trigger: bool, greeting: bytes) -> None:
     testbed = Testbed([SERVICE], is_started=False)
     gateway = testbed.gateways[0]
     if has_trigger:
@@ -24,9 +33,9 @@ def check_unix_service_reads_an_abort_as_an_error(has_trigger: bool) -> None:
     testbed.listeners[SERVICE].settimeout(SETUP_TIMEOUT_S)
     server, _ = testbed.listeners[SERVICE].accept()
     server.settimeout(SETUP_TIMEOUT_S)
-    server.sendall(b"2")
-    if (server.recv(1), client.recv(1)) != (b"1", b"2"):
-        raise SetupError("the connection has not carried a byte in each direction")
+    server.sendall(greeting)
+    if server.recv(1) != b"1" or (greeting and client.recv(1) != greeting):
+        raise SetupError("the connection has not carried its first bytes")
     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     client.close()
     try:

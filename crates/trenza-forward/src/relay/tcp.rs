@@ -12,6 +12,7 @@ mod snapshot;
 mod socket;
 mod syn_counter;
 mod transport;
+mod unix_input;
 
 use std::convert::Infallible;
 use std::future::{pending, poll_fn};
@@ -404,9 +405,7 @@ fn poll_transfer_backlog(
         _ => return Poll::Ready(Ok(None)),
     };
     socket.update(|each| each.record_input(&chunk.filled()[..length]));
-    // With MSG_TRUNC, TCP discards the bytes instead of copying them (tcp(7)). A Unix socket ignores it.
-    let discarded_length =
-        SockRef::from(&socket.stream).recv_with_flags(&mut storage[..length], libc::MSG_TRUNC)?;
+    let discarded_length = socket.stream.discard_bytes(&mut storage[..length])?;
     Poll::Ready(match discarded_length == length {
         true => Ok(Some(length)),
         false => Err(anyhow!(

@@ -142,6 +142,37 @@ fn an_abort_and_a_crash_differ_from_a_clean_end() {
 }
 
 #[test]
+fn a_service_that_has_answered_reads_an_abort_and_a_crash_as_errors() {
+    let mut deployment = Deployment::start(true, "standard", false);
+    let exchange_bytes = |(mut client, mut server): (TcpStream, UnixStream)| {
+        for answer in [&generate_bytes(100_000)[..], b"answer"] {
+            server.write_all(answer).unwrap();
+            let mut received = vec![0; answer.len()];
+            client.read_exact(&mut received).unwrap();
+            assert!(received == answer);
+        }
+        client.write_all(b"part").unwrap();
+        server.read_exact(&mut [0; 4]).unwrap();
+        (client, server)
+    };
+    let [aborted, mut finished, crashed] =
+        [(); 3].map(|()| exchange_bytes(deployment.open_connection()));
+    upgrade_connector(&deployment.testbed);
+    let read_end = |mut server: &UnixStream| server.read(&mut [0]).map_err(|error| error.kind());
+
+    abort_socket(aborted.0);
+    assert_eq!(read_end(&aborted.1), Err(ErrorKind::ConnectionReset));
+    finished.1.write_all(b"more").unwrap();
+    finished.1.shutdown(Shutdown::Write).unwrap();
+    assert_eq!(read_to_end(&finished.0), b"more");
+    drop(finished.0);
+    sleep(Duration::from_secs(2));
+    assert_eq!(read_end(&finished.1), Ok(0));
+    deployment.testbed.connectors[0].kill();
+    assert_eq!(read_end(&crashed.1), Err(ErrorKind::ConnectionReset));
+}
+
+#[test]
 fn a_response_precedes_the_reset_of_a_close_with_unread_input() {
     for has_connector in [false, true] {
         let deployment = Deployment::start(has_connector, "standard", false);

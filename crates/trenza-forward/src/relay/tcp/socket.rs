@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::future::{pending, poll_fn};
 use std::io::{self, ErrorKind};
-use std::net::{Shutdown, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +16,7 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use trenza::StreamSink;
-use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
+use trenza_linux::tcp_info::{count_unacknowledged_bytes, read_tcp_info};
 
 use trenza_linux::segment_filter::{block_retransmissions, block_segments, count_dropped_segments};
 
@@ -490,11 +490,11 @@ impl ProgramSocket {
 
     pub(super) fn shut_down_writing(&self) {
         self.update(|each| each.has_read_end = true);
-        // A restored relay reads the stream's end again, and a second call could fail.
-        if self.inspect(|each| each.inbound == Inbound::ShutDown) {
+        // A restored relay reads the stream's end again, and a second call could fail on TCP.
+        if self.inspect(|each| each.inbound == Inbound::ShutDown) && !self.stream.is_unix() {
             return;
         }
-        match SockRef::from(&self.stream).shutdown(Shutdown::Write) {
+        match self.stream.shut_down_writing() {
             Ok(()) => self.update(|each| each.inbound.handle_shutdown()),
             Err(_) => self.record_reset(),
         }
@@ -525,7 +525,7 @@ impl ProgramSocket {
     }
 
     pub fn count_unread_bytes(&self) -> u64 {
-        count_unread_bytes(self.as_raw_fd()).unwrap_or(0)
+        self.stream.count_unread_bytes()
     }
 
     pub fn count_received_bytes(&self) -> u64 {

@@ -1,20 +1,22 @@
 //! The I/O of a program's socket, which is a TCP connection or a Unix stream socket (journal/unix-services.md).
 
-use std::io::{self, ErrorKind, Read};
-use std::net::SocketAddr;
+use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use nix::sys::socket::{MsgFlags, recv};
 use socket2::{Domain, SockRef, Socket};
 use tokio::io::unix::AsyncFd;
 use tokio::io::{Interest, ReadBuf};
 use tokio::net::TcpStream;
 use trenza_linux::socket::register_socket;
-use trenza_linux::tcp_info::count_unacknowledged_bytes;
+use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes};
+
+use super::unix_input::UnixInput;
 
 /// The kernel charges a write to a Unix socket with less than this and twice its length.
 const MAX_WRITE_OVERHEAD: u64 = 1024;
@@ -28,6 +30,7 @@ pub enum Transport {
         socket: AsyncFd<Socket>,
         /// An upper bound of the memory that the kernel has charged for all writes.
         charged_bytes: AtomicU64,
+        input: UnixInput,
     },
 }
 
@@ -39,6 +42,7 @@ impl Transport {
         }
         Ok(Self::Unix {
             charged_bytes: count_unacknowledged_bytes(socket.as_raw_fd())?.into(),
+            input: UnixInput::new(&socket)?,
             socket: register_socket(socket, Interest::READABLE)?,
         })
     }
@@ -108,10 +112,37 @@ impl Transport {
     pub(super) fn try_read(&self, buffer: &mut [u8]) -> io::Result<usize> {
         match self {
             Self::Tcp(stream) => stream.try_read(buffer),
-            Self::Unix { socket, .. } => {
-                socket.try_io(Interest::READABLE, |mut each| each.read(buffer))
+            Self::Unix { socket, input, .. } => {
+                socket.try_io(Interest::READABLE, |each| input.read_bytes(each, buffer))
             }
         }
+    }
+
+    /// Passes as many bytes as `storage` holds, which [`poll_peek`](Self::poll_peek) has returned. Returns their number.
+    pub(super) fn discard_bytes(&self, storage: &mut [MaybeUninit<u8>]) -> io::Result<usize> {
+        match self {
+            // With MSG_TRUNC, TCP discards the bytes instead of copying them (tcp(7)).
+            Self::Tcp(stream) => SockRef::from(stream).recv_with_flags(storage, libc::MSG_TRUNC),
+            Self::Unix { socket, input, .. } => {
+                (input.discard_bytes(socket.get_ref(), storage.len())).map(|()| storage.len())
+            }
+        }
+    }
+
+    pub(super) fn count_unread_bytes(&self) -> u64 {
+        let count = count_unread_bytes(self.as_raw_fd()).unwrap_or(0);
+        match self {
+            Self::Tcp(_) => count,
+            Self::Unix { input, .. } => count.saturating_sub(input.count_retained_bytes()),
+        }
+    }
+
+    /// Sends the end of file. After that, a Unix service takes no close for an abort.
+    pub(super) fn shut_down_writing(&self) -> io::Result<()> {
+        if let Self::Unix { socket, input, .. } = self {
+            input.finish_retention(socket.get_ref())?;
+        }
+        SockRef::from(self).shutdown(Shutdown::Write)
     }
 
     pub(super) fn poll_peek(
@@ -119,15 +150,14 @@ impl Transport {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<usize>> {
-        let socket = match self {
+        let (socket, input) = match self {
             Self::Tcp(stream) => return stream.poll_peek(context, buffer),
-            Self::Unix { socket, .. } => socket,
+            Self::Unix { socket, input, .. } => (socket, input),
         };
         loop {
             let mut guard = ready!(socket.poll_read_ready(context))?;
             let peek = |each: &AsyncFd<Socket>| {
-                let flags = MsgFlags::MSG_PEEK;
-                Ok(recv(each.as_raw_fd(), buffer.initialize_unfilled(), flags)?)
+                input.peek_bytes(each.get_ref(), buffer.initialize_unfilled())
             };
             if let Ok(result) = guard.try_io(peek) {
                 return Poll::Ready(result.inspect(|length| buffer.advance(*length)));
