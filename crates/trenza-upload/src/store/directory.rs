@@ -10,6 +10,7 @@ mod generation;
 mod hidden_store;
 mod id_file;
 mod location;
+mod open_directory;
 mod partial_file;
 mod platform;
 mod publication;
@@ -22,14 +23,14 @@ mod space;
 pub mod state_origin;
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use object_store::PutPayload;
-use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{OFlags, Timespec, Timestamps, UTIME_NOW};
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 use tracing::warn;
@@ -37,18 +38,17 @@ use tracing::warn;
 pub use self::adoption::Adoption;
 use self::direct_io::write_blocks_at;
 pub use self::id_file::parse_id_file;
+use self::open_directory::{OpenDirectory, open_file};
 use self::partial_file::{PartialFile, classify_error, classify_read_error};
 pub use self::platform::ensure_system_calls;
 use self::publication::Publisher;
 pub use self::replacement::ReplacementSearch;
 use self::root::StoreRoot;
-use self::root_directory::RootDirectory;
+pub(super) use self::root_directory::RootDirectory;
 use self::share::Shares;
 use self::space::{SpaceManager, describe_unwritable, is_low_on_space};
 use super::health::Health;
-use super::{
-    KeyContent, StoreClaims, Upload, WORK_PREFIX, create_small_file_slots, format_part_name,
-};
+use super::{KeyContent, StoreClaims, Upload, create_small_file_slots, format_part_name};
 use crate::error::SaveError;
 use crate::transfer::Transfer;
 
@@ -136,7 +136,7 @@ impl DirectoryStore {
     async fn run_expiry_loop(&self) {
         loop {
             if let Ok(root) = self.root.open() {
-                cleanup::expire_uploads(&root.join(WORK_PREFIX), SystemTime::now());
+                cleanup::expire_uploads(&root, SystemTime::now());
                 id_file::renew_id_file_times(&root);
             }
             tokio::time::sleep(EXPIRY_INTERVAL).await;
@@ -156,9 +156,8 @@ impl DirectoryStore {
             let _slot = self.small_file_slots.acquire().await?;
             let root = self.root.open()?;
             let admission = self.shares.admit_upload(&root, upload).await?;
-            let directory = root.join(WORK_PREFIX).join(&upload.vehicle);
-            fs::create_dir_all(&directory)?;
-            let staged = create_staged_file(&directory)?;
+            let directory = root.create_staging_directory(&upload.vehicle)?;
+            let staged = create_staged_file(&directory.join(""))?;
             write_blocks_at(staged.as_file(), content.as_ref(), 0)?;
             drop(admission);
             staged.as_file().sync_all()?;
@@ -220,10 +219,11 @@ impl DirectoryStore {
         file.verify_content()?;
         let publish = || async {
             let root = self.root.open()?;
-            let directory = root.join(upload.build_work_prefix());
+            let directory = OpenDirectory::open_at(&root, upload.build_work_prefix())
+                .map_err(classify_error)?;
             // No attempt writes to a file whose name says that it is complete. That name must
             // survive a power loss before the file is published.
-            (File::open(&directory).map_err(classify_error)?).sync_all()?;
+            (File::open(directory.join("")).map_err(classify_error)?).sync_all()?;
             let (path, on_read) = (directory.join(file.name()), || file.record_activity());
             self.publish_file(&root, upload, &path, &on_read).await
         };
@@ -235,10 +235,17 @@ impl DirectoryStore {
     /// Appends the parts that a gateway of version 1 has stored as one file each.
     fn import_parts(&self, upload: &Upload, file: &mut PartialFile<'_>) -> Result<(), SaveError> {
         let root = self.root.open()?;
-        let directory = root.join(upload.build_work_prefix());
+        let directory =
+            OpenDirectory::open_at(&root, upload.build_work_prefix()).map_err(classify_error)?;
         for part in upload.list_parts(file.offset()) {
             let path = directory.join(format_part_name(&part));
-            match ignore_not_found(fs::read(&path)).map_err(classify_read_error)? {
+            let read_part = || {
+                let mut content = Vec::new();
+                open_file(&path, OFlags::RDONLY)?
+                    .read_to_end(&mut content)
+                    .map(|_| content)
+            };
+            match ignore_not_found(read_part()).map_err(classify_read_error)? {
                 Some(content) if content.len() as u64 == part.end - part.start => {
                     file.append(&[content.into()])?;
                     file.save_checkpoint()?;
@@ -259,7 +266,7 @@ impl DirectoryStore {
         let directory = self.publisher.open_directory(&root, upload).await?;
         let on_read = || upload.heartbeat.record_read();
         for name in upload.list_names() {
-            let path = root.join(upload.build_key(&name));
+            let path = directory.build_path(&name);
             if directory.confirm_file(&path, &on_read).await? == KeyContent::Same {
                 return self.root.commit_receipt(&root).await.map(|()| Some(name));
             }
@@ -278,10 +285,9 @@ impl DirectoryStore {
         // A consumer would otherwise get the file once for each attempt without a receipt.
         self.root.ensure_pinned(root)?;
         let directory = &self.publisher.open_directory(root, upload).await?;
-        let link = |key| async move {
-            directory
-                .link_file(source_path, &root.join(key), on_read)
-                .await
+        let link = |key: String| async move {
+            let path = directory.build_path(key.rsplit('/').next().unwrap_or_default());
+            directory.link_file(source_path, &path, on_read).await
         };
         let name = upload.publish(link).await?;
         self.root.commit_receipt(root).await?;
@@ -291,7 +297,10 @@ impl DirectoryStore {
 
     fn delete_work_directory(&self, upload: &Upload) -> Result<()> {
         let root = self.root.open()?;
-        ignore_not_found(fs::remove_dir_all(root.join(upload.build_work_prefix())))?;
+        ignore_not_found(cleanup::delete_entry(
+            &root,
+            upload.build_work_prefix().as_ref(),
+        ))?;
         Ok(())
     }
 }

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::task::JoinHandle;
 
-use super::directory::cleanup;
+use super::directory::{RootDirectory, cleanup};
 use super::*;
 use crate::name::validate_file;
 use crate::transfer::Progress;
@@ -356,7 +356,7 @@ async fn an_idle_upload_loses_its_reservation_and_expires_after_seven_days() {
     let _attempt = Attempt::store_first_part(&store, &content).await;
     let expire_after = |hour_count: u64| {
         let now = SystemTime::now() + Duration::from_secs(3600 * hour_count);
-        cleanup::expire_uploads(&directory.path().join(WORK_PREFIX), now);
+        cleanup::expire_uploads(&RootDirectory::open(directory.path()).unwrap(), now);
     };
     for (hour_count, expected_mib) in [(0, 8), (167, 1)] {
         expire_after(hour_count);
@@ -381,9 +381,9 @@ fn a_full_store_deletes_the_smallest_idle_uploads_only_if_that_is_needed_and_suf
     });
     let reclaim_space = |idle_time_s, shortfall_mib: u64| {
         let now = SystemTime::now() + Duration::from_secs(idle_time_s);
-        let work_directory = directory.path().join(WORK_PREFIX);
-        let may_fit =
-            cleanup::reclaim_space(&work_directory, &paths[0], now, |_| shortfall_mib << 20);
+        let root = RootDirectory::open(directory.path()).unwrap();
+        let own_path = root.join(paths[0].strip_prefix(directory.path()).unwrap());
+        let may_fit = cleanup::reclaim_space(&root, &own_path, now, |_| shortfall_mib << 20);
         (may_fit, paths.each_ref().map(|path| path.exists()))
     };
     assert_eq!(reclaim_space(0, 4), (true, [true; 4]));
@@ -436,10 +436,44 @@ async fn a_saved_file_is_not_changed_through_an_earlier_name() {
     paused_attempt.finish(&vec![0; MIB]).await.unwrap_err();
     assert!(fs::read(&saved_path).unwrap() == content, "written");
     let now = SystemTime::now() + Duration::from_secs(60);
-    cleanup::expire_uploads(&directory.path().join(WORK_PREFIX), now);
+    cleanup::expire_uploads(&RootDirectory::open(directory.path()).unwrap(), now);
     assert!(fs::read(&saved_path).unwrap() == content, "truncated");
     let attempt = Attempt::start(&store, &build_manifest("scan.dcm", &content)).await;
     assert_eq!(attempt.start_offset, MIB);
     attempt.finish(&vec![0; MIB]).await.unwrap_err();
     assert!(fs::read(&saved_path).unwrap() == content, "taken over");
+}
+
+/// The store's user replaces each part of an unfinished upload's path with a link, between two writes.
+#[tokio::test]
+#[ignore = "needs root"]
+async fn root_writes_through_no_link_that_appears_during_an_upload() {
+    for level in 0..5 {
+        let ((directory, store), system) = (open_store(), tempfile::tempdir().unwrap());
+        let content = generate_bytes(2 * MIB);
+        let attempt = Attempt::store_first_part(&store, &content).await;
+        let file_path = find_only_file(&directory);
+        let (path, target) = (
+            file_path.ancestors().nth(level).unwrap(),
+            system.path().join("target"),
+        );
+        fs::rename(path, &target).unwrap();
+        std::os::unix::fs::symlink(&target, path).unwrap();
+        std::os::unix::fs::lchown(path, Some(1000), None).unwrap();
+        let describe_target = || {
+            let entries = walkdir::WalkDir::new(&target).sort_by_file_name();
+            Vec::from_iter(
+                entries
+                    .into_iter()
+                    .flatten()
+                    .map(|entry| (entry.metadata().unwrap().len(), entry.into_path())),
+            )
+        };
+        let description = describe_target();
+
+        attempt.finish(&content[MIB..]).await.unwrap_err();
+        let root = RootDirectory::open(directory.path()).unwrap();
+        cleanup::expire_uploads(&root, SystemTime::now() + Duration::from_secs(8 * 86_400));
+        assert_eq!(describe_target(), description, "level {level}");
+    }
 }

@@ -148,7 +148,7 @@ fn content_and_directories_are_synced_before_the_receipt() {
         let mut calls = lines[lines.iter().rposition(is_content_write).unwrap()..].iter();
         for (call, argument) in [
             ("fsync(", work_name),
-            ("linkat(", &format!("/ambulance-001/{name}")),
+            ("linkat(", &format!("/uploads/ambulance-001>, \"{name}\"")),
             ("fsync(", "/uploads/ambulance-001>"),
             ("fsync(", "/uploads>"),
             ("write(2", "upload saved"),

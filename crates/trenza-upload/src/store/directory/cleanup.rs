@@ -2,14 +2,18 @@
 //!
 //! Errors are ignored: other nodes change the same files, and the next pass tries again.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use tracing::warn;
 use walkdir::WalkDir;
 
+use super::open_directory::OpenDirectory;
 use super::partial_file::release_reservations;
+use super::root_directory::RootDirectory;
 use super::space::get_allocated_bytes;
+use crate::store::WORK_PREFIX;
 
 /// An upload without a write for this long is idle, and may lose its reservation.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -25,14 +29,15 @@ struct WorkEntry {
 }
 
 /// Deletes the uploads that have expired, and releases the reservations of idle ones.
-pub fn expire_uploads(work_directory: &Path, now: SystemTime) {
-    for entry in list_entries(work_directory, now) {
+pub fn expire_uploads(root: &RootDirectory, now: SystemTime) {
+    for entry in list_entries(&root.join(WORK_PREFIX), now) {
+        let path = strip_root(root, &entry.path);
         // An idle upload without content only takes inodes.
         let is_unused = entry.allocated_bytes == 0 && entry.idle_time > IDLE_TIMEOUT;
         if is_unused || entry.idle_time > EXPIRY_TIMEOUT {
-            delete_entry(&entry.path);
+            let _ = delete_entry(root, path);
         } else if entry.idle_time > IDLE_TIMEOUT {
-            let _ = release_reservations(&entry.path);
+            let _ = OpenDirectory::open_at(root, path).and_then(|each| release_reservations(&each));
         }
     }
 }
@@ -40,15 +45,16 @@ pub fn expire_uploads(work_directory: &Path, now: SystemTime) {
 /// Frees space for the upload in `own_directory`. `get_shortfall` maps the bytes that it has to the
 /// bytes that must still be freed. Returns whether it now fits or other uploads are active.
 pub fn reclaim_space(
-    work_directory: &Path,
+    root: &RootDirectory,
     own_directory: &Path,
     now: SystemTime,
     get_shortfall: impl Fn(u64) -> u64,
 ) -> bool {
+    let work_directory = &root.join(WORK_PREFIX);
     let own_bytes = || measure_upload(own_directory);
     // Without a shortfall, the store has reached a limit that statvfs does not show.
     let had_shortfall = get_shortfall(own_bytes()) > 0;
-    expire_uploads(work_directory, now);
+    expire_uploads(root, now);
     let mut shortfall = get_shortfall(own_bytes());
     let mut entries = list_entries(work_directory, now);
     entries.retain(|entry| entry.path != own_directory && entry.allocated_bytes > 0);
@@ -78,7 +84,7 @@ pub fn reclaim_space(
             ?upload,
             allocated_bytes, "upload_store is full, so an idle upload is deleted"
         );
-        delete_entry(&path);
+        let _ = delete_entry(root, strip_root(root, &path));
         shortfall = shortfall.saturating_sub(allocated_bytes);
     }
     had_shortfall || has_active_upload
@@ -111,15 +117,18 @@ fn list_entries(work_directory: &Path, now: SystemTime) -> Vec<WorkEntry> {
 }
 
 fn read_entry(path: PathBuf, now: SystemTime) -> Option<WorkEntry> {
-    let files: Vec<_> = (WalkDir::new(&path).into_iter().flatten())
-        .filter_map(|entry| {
-            entry
-                .path()
-                .symlink_metadata()
-                .ok()
-                .filter(|metadata| metadata.is_file())
-        })
-        .collect();
+    let files: Vec<_> = (WalkDir::new(&path)
+        .follow_root_links(false)
+        .into_iter()
+        .flatten())
+    .filter_map(|entry| {
+        entry
+            .path()
+            .symlink_metadata()
+            .ok()
+            .filter(|metadata| metadata.is_file())
+    })
+    .collect();
     let write_time = (files.iter().filter_map(|file| file.modified().ok()).max())
         .or_else(|| path.metadata().ok()?.modified().ok())?;
     Some(WorkEntry {
@@ -129,9 +138,16 @@ fn read_entry(path: PathBuf, now: SystemTime) -> Option<WorkEntry> {
     })
 }
 
-fn delete_entry(path: &Path) {
-    let _ = match path.is_dir() {
+fn strip_root<'a>(root: &RootDirectory, path: &'a Path) -> &'a Path {
+    (path.strip_prefix(root.join(""))).expect("each listed path begins with the root's")
+}
+
+/// Deletes a file or a tree. `remove_dir_all` follows no link, also if one appears meanwhile.
+pub fn delete_entry(root: &RootDirectory, relative_path: &Path) -> io::Result<()> {
+    let parent = OpenDirectory::open_at(root, relative_path.with_file_name("."))?;
+    let path = parent.join(relative_path.file_name().unwrap_or_default());
+    match path.symlink_metadata()?.is_dir() {
         true => std::fs::remove_dir_all(path),
         false => std::fs::remove_file(path),
-    };
+    }
 }

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{AtFlags, CWD, OFlags, utimensat};
+use rustix::fs::{AtFlags, OFlags, utimensat};
 use serde::{Deserialize, Serialize};
 
 use super::file_handle::FileHandle;
@@ -137,6 +137,12 @@ pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> 
 
 /// Keeps the file from a cleanup job that deletes files by their age.
 pub fn renew_id_file_times(root: &RootDirectory) {
-    let path = root.join(ID_FILE_PATH);
-    let _ = utimensat(CWD, path, &CURRENT_TIMESTAMPS, AtFlags::SYMLINK_NOFOLLOW);
+    if let Ok(directory) = root.open_entry(METADATA_DIRECTORY, OFlags::DIRECTORY) {
+        let _ = utimensat(
+            directory,
+            ID_FILE_NAME,
+            &CURRENT_TIMESTAMPS,
+            AtFlags::SYMLINK_NOFOLLOW,
+        );
+    }
 }

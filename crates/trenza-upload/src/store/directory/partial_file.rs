@@ -16,12 +16,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use bytes::Bytes;
-use rustix::fs::{AtFlags, CWD, utimensat};
+use rustix::fs::{AtFlags, OFlags, renameat, statat, utimensat};
 use tokio::task::block_in_place;
 
 use super::checkpoint::Checkpoint;
 use super::direct_io::{read_blocks, write_blocks_at};
+use super::open_directory::{OpenDirectory, open_file};
 use super::root::StoreRoot;
+use super::root_directory::RootDirectory;
 use super::space::{SpaceManager, get_allocated_bytes};
 use super::{CURRENT_TIMESTAMPS, STAGED_NAME_PREFIX, ignore_not_found};
 use crate::PART_LENGTH;
@@ -56,27 +58,27 @@ impl<'a> PartialFile<'a> {
     ) -> Result<Self, SaveError> {
         let (prefix, size) = (upload.build_work_prefix(), upload.manifest.size);
         let root_directory = root.open()?;
-        let directory = root_directory.join(&prefix);
-        let latest = (list_checkpoints(&directory)?.into_iter())
+        let directory = ignore_not_found(OpenDirectory::open_at(&root_directory, &prefix))?;
+        let checkpoints = directory.as_ref().map(list_checkpoints).transpose()?;
+        let latest = (checkpoints.into_iter().flatten())
             .filter(|(_, checkpoint)| checkpoint.size == size)
             .max_by_key(|(_, checkpoint)| checkpoint.offset);
         let (old_path, checkpoint) = latest.unzip();
-        remove_staged_files(&directory)?;
+        directory.iter().try_for_each(remove_staged_files)?;
         let checkpoint = checkpoint.unwrap_or(Checkpoint {
             size,
             ..Checkpoint::default()
         });
         let name = checkpoint.generate_name();
-        let path = directory.join(&name);
-        match old_path {
-            Some(old_path) => take_over_file(space, upload, &old_path, &path, &checkpoint)
-                .await
-                .map_err(classify_read_error)?,
+        match directory.as_ref().zip(old_path) {
+            Some((directory, old_path)) => {
+                let paths = (&*old_path, &*directory.join(&name));
+                (take_over_file(space, upload, &root_directory, paths, &checkpoint).await)
+                    .map_err(classify_read_error)?;
+            }
             None => {
-                space
-                    .create_reserved_file(&directory, size)?
-                    .persist(&path)
-                    .map_err(io::Error::from)?;
+                let (directory, file) = space.create_reserved_file(&root_directory, upload)?;
+                (file.persist(directory.join(&name))).map_err(io::Error::from)?;
             }
         }
         Ok(Self {
@@ -111,12 +113,11 @@ impl<'a> PartialFile<'a> {
     }
 
     fn write_under_lock(&self, blocks: &[Bytes], offset: u64) -> io::Result<()> {
-        let path = self.build_path();
-        let file = open_for_writing(&path)?;
+        let (directory, file) = self.open_file(OFlags::RDWR)?;
         file.try_lock()?;
         // This fails if the file was taken over between the open and the lock.
-        let metadata = path.metadata()?;
-        if metadata.nlink() > 1 && metadata.len() >= self.checkpoint.size {
+        let status = statat(&directory, &self.name, AtFlags::SYMLINK_NOFOLLOW)?;
+        if status.st_nlink > 1 && status.st_size as u64 >= self.checkpoint.size {
             return Err(ErrorKind::NotFound.into());
         }
         write_blocks_at(&file, blocks, offset)?;
@@ -139,17 +140,17 @@ impl<'a> PartialFile<'a> {
     }
 
     fn sync_and_rename(&mut self) -> io::Result<()> {
-        let (path, new_name) = (self.build_path(), self.checkpoint.generate_name());
-        let file = open_for_writing(&path)?;
+        let (directory, file) = self.open_file(OFlags::RDWR)?;
         file.sync_all()?;
-        fs::rename(path, self.directory.join(&new_name))?;
+        let new_name = self.checkpoint.generate_name();
+        renameat(&directory, &self.name, &directory, &new_name)?;
         (self.name, self.checkpoint_time) = (new_name, Instant::now());
         Ok(())
     }
 
     /// Reads the complete file back, because no metadata shows every change of its content.
     pub fn verify_content(&self) -> Result<(), SaveError> {
-        let file = File::open(self.build_path()).map_err(classify_error)?;
+        let (_, file) = self.open_file(OFlags::RDONLY).map_err(classify_error)?;
         let mut crc = crc32fast::Hasher::new();
         read_blocks(&file, |block| {
             crc.update(block);
@@ -170,17 +171,17 @@ impl<'a> PartialFile<'a> {
         if activity_time.elapsed() >= ACTIVITY_INTERVAL {
             *activity_time = Instant::now();
             // If the file was taken over or removed, its publication fails.
-            let _ = utimensat(
-                CWD,
-                self.build_path(),
-                &CURRENT_TIMESTAMPS,
-                AtFlags::empty(),
-            );
+            if let Ok(directory) = OpenDirectory::open(&self.directory) {
+                let flags = AtFlags::SYMLINK_NOFOLLOW;
+                let _ = utimensat(directory, &self.name, &CURRENT_TIMESTAMPS, flags);
+            }
         }
     }
 
-    fn build_path(&self) -> PathBuf {
-        self.directory.join(&self.name)
+    fn open_file(&self, flags: OFlags) -> io::Result<(OpenDirectory, File)> {
+        let directory = OpenDirectory::open(&self.directory)?;
+        let file = directory.open_file(&self.name, flags)?;
+        Ok((directory, file))
     }
 }
 
@@ -188,8 +189,8 @@ impl<'a> PartialFile<'a> {
 async fn take_over_file(
     space: &SpaceManager,
     upload: &Upload,
-    old_path: &Path,
-    new_path: &Path,
+    root: &RootDirectory,
+    (old_path, new_path): (&Path, &Path),
     checkpoint: &Checkpoint,
 ) -> io::Result<()> {
     if checkpoint.is_complete() {
@@ -211,10 +212,10 @@ async fn take_over_file(
         }
     }
     // A paused gateway will finish its write when it resumes, so this attempt continues in a copy.
-    let mut copy = space.create_reserved_file(&new_path.with_file_name(""), checkpoint.size)?;
+    let (_directory, copy) = space.create_reserved_file(root, upload)?;
     block_in_place(|| {
         let mut content = file.take(checkpoint.offset);
-        while io::copy(&mut content.by_ref().take(PART_LENGTH), copy.as_file_mut())? > 0 {
+        while io::copy(&mut content.by_ref().take(PART_LENGTH), &mut copy.as_file())? > 0 {
             upload.heartbeat.record_io();
         }
         copy.as_file().sync_all()
@@ -225,9 +226,9 @@ async fn take_over_file(
 
 /// Frees the space past the checkpoint of each file in `directory`. This ends any attempt that owns
 /// one, and the next attempt reserves the space again.
-pub fn release_reservations(directory: &Path) -> io::Result<()> {
+pub fn release_reservations(directory: &OpenDirectory) -> io::Result<()> {
     for (path, checkpoint) in list_checkpoints(directory)? {
-        let metadata = path.metadata()?;
+        let metadata = path.symlink_metadata()?;
         let has_reservation = get_allocated_bytes(&metadata) >= checkpoint.size;
         if !checkpoint.is_complete() && has_reservation && metadata.nlink() == 1 {
             let file = open_for_writing(&path)?;
@@ -244,8 +245,8 @@ pub fn release_reservations(directory: &Path) -> io::Result<()> {
 
 /// Removes the copies that crashed attempts have left. Each can be as large as the upload, and
 /// leave no space to complete it.
-fn remove_staged_files(directory: &Path) -> io::Result<()> {
-    for entry in ignore_not_found(fs::read_dir(directory))?
+fn remove_staged_files(directory: &OpenDirectory) -> io::Result<()> {
+    for entry in ignore_not_found(fs::read_dir(directory.join("")))?
         .into_iter()
         .flatten()
     {
@@ -261,9 +262,9 @@ fn remove_staged_files(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn list_checkpoints(directory: &Path) -> io::Result<Vec<(PathBuf, Checkpoint)>> {
+fn list_checkpoints(directory: &OpenDirectory) -> io::Result<Vec<(PathBuf, Checkpoint)>> {
     let mut checkpoints = Vec::new();
-    for entry in ignore_not_found(fs::read_dir(directory))?
+    for entry in ignore_not_found(fs::read_dir(directory.join("")))?
         .into_iter()
         .flatten()
     {
@@ -275,7 +276,7 @@ fn list_checkpoints(directory: &Path) -> io::Result<Vec<(PathBuf, Checkpoint)>> 
 }
 
 fn open_for_writing(path: &Path) -> io::Result<File> {
-    File::options().read(true).write(true).open(path)
+    open_file(path, OFlags::RDWR)
 }
 
 /// Whether the disk, or a file system with checksums, has found stored bytes unreadable.

@@ -6,23 +6,25 @@
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::{Result, anyhow, ensure};
-use rustix::fs::{CWD, OFlags, RenameFlags, renameat_with};
+use rustix::fs::{AtFlags, CWD, OFlags, RenameFlags, linkat, renameat_with};
 use rustix::io::Errno;
 use sha2::{Digest, Sha256};
 use trenza_linux::file::check_write_errors;
 
 use super::direct_io::read_blocks;
+use super::open_directory::{build_entry_path, open_file};
 use super::partial_file::{classify_error, is_damage};
 use super::root_directory::RootDirectory;
 use super::{create_staged_file, ignore_not_found};
 use crate::error::{NameConflict, SaveError};
-use crate::store::{KeyContent, Upload, WORK_PREFIX};
+use crate::store::{KeyContent, Upload};
 
 /// Set on a file whose directory entry may be only in the page cache. The sticky bit has no other
 /// meaning for a file, needs no space, and reaches every process that can see that entry.
@@ -87,6 +89,11 @@ impl Publisher {
 }
 
 impl VehicleDirectory<'_> {
+    /// The other methods take the result as their `path`.
+    pub fn build_path(&self, name: &str) -> PathBuf {
+        build_entry_path(self.file.as_fd(), name.as_ref())
+    }
+
     /// Links the synced file at `source_path` to `path` unless that exists, and reports what `path`
     /// then holds. `on_read` is called for each block of a file that is read.
     pub async fn link_file(
@@ -95,7 +102,9 @@ impl VehicleDirectory<'_> {
         path: &Path,
         on_read: &impl Fn(),
     ) -> Result<KeyContent, SaveError> {
-        match fs::hard_link(source_path, path) {
+        let name = path.file_name().unwrap_or_default();
+        match linkat(CWD, source_path, &self.file, name, AtFlags::empty()).map_err(io::Error::from)
+        {
             Ok(()) => self.sync_entry(path).await.map(|()| KeyContent::Same),
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 self.confirm_file(path, on_read).await
@@ -117,7 +126,7 @@ impl VehicleDirectory<'_> {
         if !metadata.is_file() || metadata.len() != self.upload.manifest.size {
             return Ok(KeyContent::Different);
         }
-        let file = match File::open(path) {
+        let file = match open_file(path, OFlags::RDONLY) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(KeyContent::Absent),
             // A consumer has taken the file over.
             Err(error) if error.kind() == ErrorKind::PermissionDenied => {
@@ -157,9 +166,8 @@ impl VehicleDirectory<'_> {
         path: &Path,
         on_read: &impl Fn(),
     ) -> Result<KeyContent, SaveError> {
-        let directory = self.root.join(WORK_PREFIX).join(&self.upload.vehicle);
-        fs::create_dir_all(&directory)?;
-        let mut copy = create_staged_file(&directory)?;
+        let directory = self.root.create_staging_directory(&self.upload.vehicle)?;
+        let mut copy = create_staged_file(&directory.join(""))?;
         read_blocks(file, |block| {
             on_read();
             io::Write::write_all(copy.as_file_mut(), block)
@@ -202,14 +210,19 @@ impl VehicleDirectory<'_> {
             if times.failure_time >= Some(self.open_time) {
                 return Err(io::Error::other("a sync of the vehicle's directory failed"));
             }
+            // A consumer may have moved the directory away, and the entry with it.
+            let present = self
+                .root
+                .open_entry(&self.upload.vehicle, OFlags::DIRECTORY)?;
+            if present.metadata()?.ino() != self.file.metadata()?.ino() {
+                self.file.sync_all()?;
+            }
             check_write_errors(&self.file)
         };
         if let Err(error) = sync() {
-            if let Some(metadata) = ignore_not_found(path.metadata())? {
-                let _ = fs::set_permissions(
-                    path,
-                    Permissions::from_mode(metadata.mode() | UNSYNCED_MODE),
-                );
+            if let Some(file) = ignore_not_found(open_file(path, OFlags::RDONLY))? {
+                let mode = file.metadata()?.mode() | UNSYNCED_MODE;
+                let _ = file.set_permissions(Permissions::from_mode(mode));
             }
             return Err(error.into());
         }

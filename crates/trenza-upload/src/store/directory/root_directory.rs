@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -13,7 +13,9 @@ use walkdir::WalkDir;
 
 use super::id_file::InodeId;
 use super::ignore_not_found;
+use super::open_directory::{OpenDirectory, build_entry_path};
 use crate::mount_table::STATX_MNT_ID_UNIQUE;
+use crate::store::WORK_PREFIX;
 
 #[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
 pub struct DirectoryId {
@@ -76,9 +78,14 @@ impl RootDirectory {
         (self.id, self.mount_id.device) == (id, mount_id.device)
     }
 
-    /// The result is valid until `self` is dropped.
+    /// The result is valid until `self` is dropped. It may pass links, so a change needs an [`OpenDirectory`].
     pub fn join(&self, relative_path: impl AsRef<Path>) -> PathBuf {
-        Path::new(&format!("/proc/thread-self/fd/{}", self.file.as_raw_fd())).join(relative_path)
+        build_entry_path(self.as_fd(), relative_path.as_ref())
+    }
+
+    /// Returns the directory for the staged files of `vehicle`.
+    pub fn create_staging_directory(&self, vehicle: &str) -> io::Result<OpenDirectory> {
+        OpenDirectory::create_at(self.as_fd(), Path::new(WORK_PREFIX).join(vehicle))
     }
 
     /// Syncs the directory at `relative_path` and its ancestors, up to the root.
@@ -93,21 +100,21 @@ impl RootDirectory {
         let Some(parent_path) = relative_path.parent() else {
             return Ok(());
         };
-        let mut created_paths = Vec::new();
+        let mut created_entries = Vec::new();
         let mut create_and_sync = || {
-            let mut path = self.join("");
+            let mut path = PathBuf::from(".");
             for name in relative_path {
-                path.push(name);
-                match fs::create_dir(&path) {
-                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                    result => result.map(|()| created_paths.push(path.clone()))?,
+                let parent = OpenDirectory::open_at(self, &path)?;
+                if parent.create_subdirectory(name)? {
+                    created_entries.push((parent, name));
                 }
+                path.push(name);
             }
             self.sync_directories(parent_path)
         };
         create_and_sync().inspect_err(|_| {
-            for path in created_paths.iter().rev() {
-                let _ = fs::remove_dir(path);
+            for (parent, name) in created_entries.iter().rev() {
+                let _ = fs::remove_dir(parent.join(name));
             }
         })
     }
@@ -148,6 +155,12 @@ impl RootDirectory {
             }
         }
         Ok(())
+    }
+}
+
+impl AsFd for RootDirectory {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
     }
 }
 

@@ -3,6 +3,7 @@
 
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Mutex;
@@ -15,10 +16,12 @@ use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
 use trenza_wire::backoff::Backoff;
 
+use super::open_directory::OpenDirectory;
 use super::root::StoreRoot;
+use super::root_directory::RootDirectory;
 use super::{cleanup, create_staged_file};
 use crate::error::SaveError;
-use crate::store::{Upload, WORK_PREFIX};
+use crate::store::Upload;
 
 /// A reservation leaves this many bytes to small files and directories, but no more than its own size
 /// or one part in [`MARGIN_DIVISOR`] of the file system.
@@ -46,18 +49,26 @@ pub struct SpaceManager {
 }
 
 impl SpaceManager {
-    /// Creates `directory` too, but only if the file fits, so that waiting uploads take no inodes.
-    pub fn create_reserved_file(&self, directory: &Path, size: u64) -> io::Result<NamedTempFile> {
+    /// Also creates and returns the upload's directory, which must outlast the file. It does so only if the
+    /// file fits, so that waiting uploads take no inodes.
+    pub fn create_reserved_file(
+        &self,
+        root: &RootDirectory,
+        upload: &Upload,
+    ) -> io::Result<(OpenDirectory, NamedTempFile)> {
         let _guard = self.reservation_lock.lock().unwrap();
+        let (prefix, size) = (upload.build_work_prefix(), upload.manifest.size);
+        let directory = root.join(&prefix);
         let statistics = directory.ancestors().find_map(|path| statvfs(path).ok());
         if statistics.is_some_and(|statistics| {
             lacks_inodes(&statistics) || compute_shortfall(&statistics, size) > 0
         }) {
             return Err(Errno::NOSPC.into());
         }
-        fs::create_dir_all(directory)?;
-        let file = create_staged_file(directory)?;
-        self.allocate_range(file.as_file(), 0, size).map(|()| file)
+        let directory = OpenDirectory::create_at(root.as_fd(), prefix)?;
+        let file = create_staged_file(&directory.join(""))?;
+        self.allocate_range(file.as_file(), 0, size)?;
+        Ok((directory, file))
     }
 
     /// Allocates the first `size` bytes of `file`, without changing its length.
@@ -133,10 +144,9 @@ impl SpaceManager {
                     compute_shortfall(&statistics, missing_bytes).max(needs_inodes.into())
                 })
             };
-            let (work_directory, now) = (root.join(WORK_PREFIX), SystemTime::now());
-            if block_in_place(|| {
-                cleanup::reclaim_space(&work_directory, &own_directory, now, get_shortfall)
-            }) {
+            let now = SystemTime::now();
+            if block_in_place(|| cleanup::reclaim_space(&root, &own_directory, now, get_shortfall))
+            {
                 self.record_activity();
             }
             let save_time = block_in_place(|| find_last_save_time(&root.join("")));

@@ -95,3 +95,23 @@ fn daemons_of_root_write_through_no_link_in_their_state_directory() {
     run_successfully(&mut create_send_command(&testbed, "report", b"1"));
     assert_eq!(describe_system_directory(&testbed), description);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_gateway_of_root_saves_no_file_through_a_link_in_its_store() {
+    for path in ["ambulance-001", ".trenza/v1/ambulance-001"] {
+        let mut testbed = create_user_testbed("true");
+        testbed.start().unwrap();
+        run_successfully(&mut create_send_command(&testbed, "first", b"1"));
+        let script = format!(
+            "system=$PWD/system; cd home/data/uploads; rm -r {path}; ln -s $system {path}; chown -h 1000 {path}"
+        );
+        run_shell(&testbed, &script);
+        let description = describe_system_directory(&testbed);
+        for length in [1, 3 * MIB] {
+            let mut command = create_send_command(&testbed, "second", &generate_bytes(length));
+            assert_failure(&mut command, "root does not follow");
+        }
+        assert_eq!(describe_system_directory(&testbed), description, "{path}");
+    }
+}
