@@ -64,6 +64,11 @@ pub enum SaveError {
 #[error("{0}")]
 pub struct NameConflict(pub String);
 
+/// The store has room for the file, but its vehicle already holds its share.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ShareExceeded(pub String);
+
 impl SaveError {
     /// Returns the reply for the sender, and the error's whole chain for the log.
     pub fn into_reply(self) -> (Reply, String) {

@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use super::heartbeat::STALL_TIMEOUT_S;
-use crate::error::{NameConflict, SaveError};
+use crate::error::{NameConflict, SaveError, ShareExceeded};
 
 /// The interval between a failed write and a probe that may clear it. Senders repeat their attempts
 /// meanwhile, so that a fault which only uploads meet stays visible.
@@ -85,6 +85,13 @@ impl Health {
             Ok(_) => return state.upload_failure = None,
             Err(SaveError::Store(error)) if !error.is::<NameConflict>() => format!("{error:#}"),
             Err(SaveError::Damaged(Some(error))) => error.to_string(),
+            Err(SaveError::DiskFull(error))
+                if error
+                    .get_ref()
+                    .is_some_and(|each| each.is::<ShareExceeded>()) =>
+            {
+                return;
+            }
             Err(SaveError::DiskFull(error)) if !has_several_parts || state.is_low_on_space => {
                 error.to_string()
             }

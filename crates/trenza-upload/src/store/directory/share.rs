@@ -18,7 +18,7 @@ use tokio::task::block_in_place;
 use super::cleanup::{measure_upload, measure_uploads};
 use super::root_directory::RootDirectory;
 use super::space::get_allocated_bytes;
-use crate::error::SaveError;
+use crate::error::{SaveError, ShareExceeded};
 use crate::store::{Upload, WORK_PREFIX};
 
 /// A refusal also applies for this long to larger files, so that their retries list no directory.
@@ -46,6 +46,8 @@ struct ShareState {
     threshold: Option<Amount>,
     /// The time of the last refusal, and the size of its file.
     refusal: Option<(Instant, u64)>,
+    /// Whether a vehicle that holds nothing could have saved that file.
+    fits_other_vehicle: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -81,7 +83,10 @@ impl Shares {
             let reason = format!(
                 "No space left for vehicle {vehicle:?}, which would exceed its share of upload_store with {size} more bytes"
             );
-            return Err(io::Error::new(ErrorKind::StorageFull, reason).into());
+            return Err(SaveError::DiskFull(match state.fits_other_vehicle {
+                true => io::Error::new(ErrorKind::StorageFull, ShareExceeded(reason)),
+                false => io::Error::new(ErrorKind::StorageFull, reason),
+            }));
         }
         share.pending_bytes.fetch_add(size, Relaxed);
         drop(state);
@@ -140,6 +145,8 @@ impl ShareState {
             && held.inodes <= free.inodes.max(MIN_FILE_ALLOWANCE);
         if !is_within_share {
             self.refusal = Some((Instant::now(), size));
+            self.fits_other_vehicle =
+                MAX_RESERVE_BYTES.min(size.div_ceil(MAX_HELD_RATIO)) <= remaining_bytes;
         }
         Ok(is_within_share)
     }

@@ -65,6 +65,17 @@ fn a_file_that_is_too_large_leaves_the_store_available() {
     assert!(get_status(&testbed.gateways[0])["uploads"]["store_error"].is_null());
 }
 
+#[test]
+fn a_vehicle_at_its_share_leaves_the_store_available() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    // After a minute without a saved file, the gateway no longer waits for a consumer.
+    let script = "mkdir -p uploads/.trenza uploads/ambulance-001 &&
+        head -c 5M /dev/zero > uploads/ambulance-001/old && touch -d '1 hour ago' uploads/ambulance-001";
+    start_with_small_store(&mut testbed, 8, script);
+    assert_upload_refused(&testbed, "exceed its share");
+    assert!(get_status(&testbed.gateways[0])["uploads"]["store_error"].is_null());
+}
+
 /// Opening a FIFO blocks, also after its name is gone, like a mount without its server after `umount -l`.
 #[test]
 #[ignore = "takes 45 s"]
