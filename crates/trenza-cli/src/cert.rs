@@ -303,6 +303,7 @@ fn revoke_certificates(
         ),
         _ => name_option(error),
     })?;
+    let needs_root_key = revocation.needs_root_key();
     commit_change(revocation.change)?;
     let (count, path) = (revocation.certificate_count, directory.get_list_path());
     writeln!(
@@ -314,10 +315,15 @@ fn revoke_certificates(
         writeln!(output.text, "withdrew {} token(s)", revocation.token_count)?;
     }
     match revocation.warning {
-        Some(error @ (Error::OfflineRoot { .. } | Error::LostIntermediate(_))) => {
+        Some(error) if needs_root_key => {
             Err(anyhow!("{error}; repeat the command with --root-key FILE"))
         }
-        Some(error) if count + revocation.token_count == 0 => Err(error.into()),
+        Some(error)
+            if count + revocation.token_count == 0
+                && !matches!(error, Error::OtherAuthority(_)) =>
+        {
+            Err(error.into())
+        }
         Some(warning) => Ok(writeln!(output.warnings, "warning: {warning}")?),
         None => Ok(()),
     }

@@ -40,6 +40,16 @@ pub enum Error {
          until they are revoked with the root's key"
     )]
     LostIntermediate(String),
+    #[error(
+        "name {0:?} has a certificate without a readable record; if the root has signed that, it stays valid \
+         until it is revoked with the root's key"
+    )]
+    UnrecordedWithOfflineRoot(String),
+    #[error(
+        "ca.pem has another authority, whose certificates for name {0:?} stay valid; revoke the name with that \
+         authority's key too, or append the list with its revocation to ca.crl"
+    )]
+    OtherAuthority(String),
     #[error("every intermediate authority in {} has expired or is revoked, and the root's key is absent", .0.display())]
     NoIssuer(PathBuf),
     #[error("name {0:?} has a certificate that is not a vehicle's")]

@@ -18,6 +18,9 @@ use crate::inventory::{RevokedSet, find_serial_number};
 use crate::signers::is_issuer;
 use crate::{Change, Error, Record};
 
+/// Another authority's revocation of a name within this time is part of the present one.
+const MAX_COMMAND_INTERVAL_US: u64 = 3_600_000_000;
+
 /// A revocation that has yet to be committed.
 pub struct Revocation {
     /// The new revocation lists.
@@ -28,6 +31,17 @@ pub struct Revocation {
     pub token_count: usize,
     /// Tells of the certificates that it cannot revoke.
     pub warning: Option<Error>,
+}
+
+impl Revocation {
+    /// Whether its warning tells of certificates that only the root's absent key can revoke.
+    pub fn needs_root_key(&self) -> bool {
+        use Error::{LostIntermediate, OfflineRoot, UnrecordedWithOfflineRoot};
+        matches!(
+            self.warning,
+            Some(OfflineRoot { .. } | LostIntermediate(_) | UnrecordedWithOfflineRoot(_))
+        )
+    }
 }
 
 impl AuthorityDirectory {
@@ -56,9 +70,22 @@ impl AuthorityDirectory {
             max_generation = max_generation.max(record.lineage.generation);
         }
         let entry = LineageRevocations::encode_name_entry(name, max_generation.saturating_add(1));
-        let certificates = paths.iter().map(|path| read_certificate(path));
-        let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
-        let revocation = self.revoke(change, name, &certificates, &[entry], true)?;
+        // `entry` also covers the certificate of a damaged record, which must not delay a revocation.
+        let certificates = Vec::from_iter(paths.iter().flat_map(|path| read_certificate(path)));
+        let lacks_record = allows_unrecorded || certificates.len() < paths.len();
+        let mut revocation = self.revoke(change, name, &certificates, &[entry], true)?;
+        let signers = self.load_signers()?;
+        // The commands for both authorities follow each other, in either order.
+        let min_generation = max_generation.saturating_sub(MAX_COMMAND_INTERVAL_US);
+        let has_other_authority = (signers.anchors[1..].iter()).any(|each| {
+            trenza_proto::tls::is_self_signed(each)
+                && revoked.get_min_generation(each, name) < min_generation
+        });
+        if lacks_record && signers.is_root_offline() && !revocation.needs_root_key() {
+            revocation.warning = Some(Error::UnrecordedWithOfflineRoot(name.to_owned()));
+        } else if has_other_authority && revocation.warning.is_none() {
+            revocation.warning = Some(Error::OtherAuthority(name.to_owned()));
+        }
         Ok(Revocation {
             token_count,
             ..revocation
@@ -141,6 +168,10 @@ impl AuthorityDirectory {
             self.stage_renewal_grant(&mut change, &name, &grant)?;
         }
         let revoked = RevokedSet::from_lists(&lists, &self.get_list_path())?;
+        // During a replacement, the command for one authority follows that for the other.
+        if withdraws_grant && signers.anchors.len() > 1 {
+            remaining.retain(|each| !revoked.lists_certificate(each));
+        }
         let needs_root = signers.is_root_offline()
             && !lineage_entries.is_empty()
             && (signers.lost_intermediates.iter()).any(|each| {

@@ -274,3 +274,49 @@ fn a_missing_list_of_one_authority_blocks_no_revocation_under_another() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("lacks the list"));
     assert_failure(&mut create_check_command(&testbed), "Revoked");
 }
+
+#[test]
+fn an_empty_record_blocks_no_revocation() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    replace_file(&testbed, "pki/issued/ambulance-001/empty.pem", "");
+    run_cert(&testbed, "revoke --name ambulance-001");
+    assert_failure(&mut create_check_command(&testbed), "Revoked");
+}
+
+#[test]
+fn a_revocation_without_a_record_asks_for_an_offline_root() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    copy_directory(&testbed, "pki", "lost");
+    run_cert(&testbed, "issue --role vehicle --name van --directory lost");
+    copy_pair(&testbed, "lost/van", "pki/ambulance-001");
+    take_root_offline(&testbed);
+    let revoke = "revoke --name van --unrecorded";
+    assert_failure(&mut create_cert_command(&testbed, revoke), "--root-key");
+    run_cert(&testbed, &format!("{revoke} --root-key root.key"));
+    assert_failure(&mut create_check_command(&testbed), "Revoked");
+}
+
+#[test]
+fn a_revocation_warns_until_both_authorities_have_signed_it() {
+    let testbed = create_clean_testbed(1, 1, 200);
+    run_cert(&testbed, "init --directory new");
+    for name in ["ca.pem", "ca.crl"] {
+        let paths = ["new", "pki"].map(|directory| format!("{directory}/{name}"));
+        let content = read_files(&testbed, &[&paths[0], &paths[1]]);
+        replace_file(&testbed, &paths[0], &content);
+    }
+    run_cert(&testbed, "token --directory new --name ambulance-001");
+    for (options, expects_warning) in [("", true), (" --unrecorded --root-key pki/ca.key", false)] {
+        let arguments = format!("revoke --directory new --name ambulance-001{options}");
+        let output = create_cert_command(&testbed, &arguments).output().unwrap();
+        let warnings = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{warnings}");
+        assert_eq!(warnings.contains("another authority"), expects_warning);
+    }
+    replace_file(
+        &testbed,
+        "pki/ca.crl",
+        &read_files(&testbed, &["new/ca.crl"]),
+    );
+    assert_failure(&mut create_check_command(&testbed), "Revoked");
+}
