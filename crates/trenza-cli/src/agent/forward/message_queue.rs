@@ -1,5 +1,6 @@
 //! What the TCP connections of a forward share. A reload passes it to the forward's successor.
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -19,10 +20,14 @@ const MAX_READ_AHEAD_LENGTH: usize = MAX_MESSAGE_LENGTH as usize + (8 << 20);
 const MAX_RETAINED_LENGTH: usize = 4 << 20;
 /// A backlog's memory is returned once its streams have had this long to end.
 const MEMORY_RELEASE_DELAY: Duration = Duration::from_secs(3);
+/// The routes whose latest progress is kept. A connector's restart is a new route.
+const MAX_ROUTE_COUNT: usize = 8;
 const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct MessageQueue {
     schedule: Mutex<Schedule<Arc<Notify>>>,
+    /// When each route's node last took bytes of a message.
+    progress_times: Mutex<HashMap<u64, Instant>>,
     pub(super) read_ahead: CopyBudget,
     pub(super) retained_copies: CopyBudget,
     pub(super) held_count: HeldCount,
@@ -36,6 +41,7 @@ impl MessageQueue {
     pub fn new(held_count: HeldCount, dropped_count: u64) -> Arc<Self> {
         Arc::new(Self {
             schedule: Mutex::default(),
+            progress_times: Mutex::default(),
             read_ahead: CopyBudget::new(MAX_READ_AHEAD_LENGTH),
             retained_copies: CopyBudget::new(MAX_RETAINED_LENGTH),
             held_count,
@@ -51,6 +57,7 @@ impl MessageQueue {
             queue: Arc::clone(self),
             accept_time,
             change,
+            route: AtomicU64::default(),
         }
     }
 
@@ -89,6 +96,8 @@ pub(super) struct QueueEntry {
     index: u64,
     pub accept_time: Instant,
     change: Arc<Notify>,
+    /// That of its latest turn.
+    route: AtomicU64,
 }
 
 impl QueueEntry {
@@ -114,6 +123,7 @@ impl QueueEntry {
     pub fn take_turn(&self, route: u64, length: u64) -> Option<Turn> {
         let now = Instant::now();
         let turn = (self.queue).update(|each| each.take_turn(now, self.index, route, length))?;
+        self.route.store(route, Relaxed);
         if turn.ticket.is_some() {
             self.queue.follow_backlog();
         }
@@ -138,7 +148,23 @@ impl QueueEntry {
         (self.queue).update(|each| each.handle_delivery(Instant::now(), self.index));
     }
 
+    /// The node has acknowledged more of this message, so the others on its route wait only for the link.
+    pub fn record_route_progress(&self) {
+        let mut times = self.queue.progress_times.lock().unwrap();
+        times.insert(self.route.load(Relaxed), Instant::now());
+        if times.len() > MAX_ROUTE_COUNT {
+            let oldest_time = times.values().min().copied();
+            times.retain(|_, time| Some(*time) != oldest_time);
+        }
+    }
+
+    pub fn get_route_progress_time(&self) -> Option<Instant> {
+        let times = self.queue.progress_times.lock().unwrap();
+        times.get(&self.route.load(Relaxed)).copied()
+    }
+
     pub fn handle_confirmation(&self) {
+        self.record_route_progress();
         (self.queue).update(|each| each.handle_confirmation(Instant::now(), self.index));
     }
 

@@ -193,6 +193,11 @@ impl<'a> Record<'a> {
 
     async fn wait_for_deadline(&self) -> anyhow::Error {
         loop {
+            if self.has_stream.load(Relaxed)
+                && let Some(time) = self.entry.get_route_progress_time()
+            {
+                self.update_deadline(|each| each.handle_progress(time));
+            }
             let time =
                 self.update_deadline(|each| each.get_time()) + self.entry.measure_queue_delay();
             if Instant::now() >= time {
@@ -225,6 +230,7 @@ impl<'a> Record<'a> {
     async fn finish_connection(&self, result: Result<()>) -> Result<()> {
         self.feed_flow.record_result(&result);
         let Err(error) = result.map_err(Refusal::decode) else {
+            self.entry.record_route_progress();
             self.entry.handle_delivery();
             return Ok(());
         };

@@ -311,6 +311,38 @@ fn messages_that_wait_only_for_a_slow_service_do_not_expire() {
     (0..100).for_each(|_| assert!(receive_message(&testbed) == message));
 }
 
+/// The link needs over a minute for them, and each stream's own ping waits behind the others.
+#[test]
+#[ignore = "takes 380 s"]
+fn messages_in_transit_on_a_slow_link_do_not_expire_after_a_long_outage() {
+    const MESSAGE_COUNT: usize = 20;
+    let mut testbed = Testbed::new(TestbedConfig {
+        program: PROGRAM.into(),
+        gateway_count: 1,
+        vehicle_count: 1,
+        links: vec![LinkSpec {
+            name: "cellular",
+            backup: false,
+            config: LinkConfig::new(256_000, 1_000_000, Duration::from_millis(100)),
+        }],
+        seed: 1,
+    })
+    .unwrap();
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    let (_open, message) = (start_outage(&mut testbed), generate_bytes(100_000));
+    (0..MESSAGE_COUNT).for_each(|_| send_message(&testbed, &message));
+    sleep(Duration::from_secs(285));
+    set_outages(&mut testbed, &[0], &[]);
+    std::thread::scope(|scope| {
+        for _ in 0..MESSAGE_COUNT {
+            let (server, message) = (testbed.accept(Service::Records).unwrap(), &message);
+            (server.set_read_timeout(Some(Duration::from_secs(300)))).unwrap();
+            scope.spawn(move || assert!(read_to_end(&server) == *message));
+        }
+    });
+}
+
 /// One message has a stream when the outage begins, and the other waits for one.
 #[test]
 #[ignore = "takes 330 s"]

@@ -42,9 +42,9 @@ impl Deadline {
         self.input_time += delay;
     }
 
-    /// The stream's node has answered, or its client was still open.
-    pub fn handle_progress(&mut self, now: Instant) {
-        self.progress_time = Some(now);
+    /// At `time`, the stream's node has answered or taken bytes of any message, or its client was still open.
+    pub fn handle_progress(&mut self, time: Instant) {
+        self.progress_time = self.progress_time.max(Some(time));
     }
 
     /// No service has got a byte of the stream, so the first byte is the oldest again.

@@ -15,6 +15,7 @@ pub struct RecordSender<'a, S> {
     record: &'a Record<'a>,
     /// What the stream has taken. `None` once the connection has left the queue's window.
     length: Option<u64>,
+    acknowledged_length: u64,
 }
 
 impl<'a, S> RecordSender<'a, S> {
@@ -23,6 +24,7 @@ impl<'a, S> RecordSender<'a, S> {
             sender,
             record,
             length: Some(0),
+            acknowledged_length: 0,
         }
     }
 
@@ -45,6 +47,17 @@ impl<S: ByteSender> ByteSender for RecordSender<'_, S> {
         self.record.activity.notify_one();
         self.length = (self.length.map(|total| total + length as u64))
             .filter(|total| self.update_charge(*total));
+        if let Some(total) = self.length {
+            let acknowledged_length = total.saturating_sub(self.count_unacknowledged_bytes());
+            if acknowledged_length > self.acknowledged_length {
+                self.acknowledged_length = acknowledged_length;
+                self.record.entry.record_route_progress();
+                // A node takes no more than this before its service reads.
+                if acknowledged_length > MAX_COPY_CHARGE {
+                    self.record.entry.handle_progress();
+                }
+            }
+        }
         Ok(length)
     }
 
