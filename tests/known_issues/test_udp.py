@@ -1,7 +1,7 @@
 """Regression checks of UDP forwards."""
 
 import pytest
-from entries import NEEDS_LOOP_DEVICE, create_check, create_regression, run_entry
+from entries import NEEDS_LOOP_DEVICE, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
@@ -19,7 +19,7 @@ ENTRIES = [
     create_regression("udp.check_udp_ports_after_lost_records"),
     create_regression("udp.check_udp_ports_without_writable_storage"),
     create_regression("udp.check_udp_share_of_busy_vehicle"),
-    create_check("udp.check_udp_refusal_count_after_reload", "a changed service has a new dialer, which holds the count"),
+    create_regression("udp.check_udp_refusal_count_after_reload"),
     create_regression("udp.check_udp_reply_from_another_port"),
     create_regression("udp.check_udp_late_datagram_of_another_service"),
     create_regression("udp.check_udp_reply_from_link_local_address"),

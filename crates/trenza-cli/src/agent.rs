@@ -230,6 +230,7 @@ impl StatusSource for Agent {
 
     fn get_status(&self) -> Status {
         let link_stats = self.links.list_stats();
+        let removed_forwards = self.forwards.lock().unwrap().list_removed_forwards();
         Status::Agent(AgentStatus {
             metrics_listen: self.get_config().metrics_listen,
             links: self.links.describe(&link_stats),
@@ -237,6 +238,7 @@ impl StatusSource for Agent {
             usage: self.links.get_usage(),
             limited_classes: self.links.list_limited_classes(),
             forwards: self.list_forward_statuses(),
+            removed_forwards,
             tunnel: self.get_tunnel_status(),
             upload_connection: self.uploads.get_dialer().map(Dialer::get_status),
             uploads: self.uploads.get_status(),

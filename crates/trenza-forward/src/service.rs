@@ -373,7 +373,8 @@ impl Services {
                 &config.source_addresses,
                 &self.udp_sources,
             )
-            .with_reply_timeout(config.reply_timeout),
+            .with_reply_timeout(config.reply_timeout)
+            .with_refusal_count_of(previous.as_ref().map(|each| &each.dialer)),
             counters: previous.map_or_else(Arc::default, |each| Arc::clone(&each.counters)),
             failure: Mutex::default(),
             host_probers: HostProbers::default(),

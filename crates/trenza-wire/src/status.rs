@@ -84,6 +84,8 @@ pub struct AgentStatus {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub limited_classes: Vec<ClassName>,
     pub forwards: Vec<ForwardStatus>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed_forwards: Vec<RemovedForward>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tunnel: Option<TunnelStatus>,
     pub upload_connection: Option<ConnectionStatus>,
@@ -98,6 +100,14 @@ pub struct AgentStatus {
     #[serde(default, skip_serializing_if = "CredentialStatus::is_absent")]
     pub credentials: CredentialStatus,
     pub transport: TransportStatus,
+}
+
+/// A TCP forward that a reload has removed, and that has dropped messages or still holds some.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct RemovedForward {
+    pub service: Name,
+    pub listen: SocketAddr,
+    pub dropped_message_count: u64,
 }
 
 /// A gateway as an agent sees it.

@@ -16,6 +16,8 @@ use trenza_wire::status::{
     Traffic, TransportStatus, TunnelStatus, UdpStatus, UploadStatus, VehicleState, count_vehicles,
 };
 
+use crate::config::{Name, Protocol};
+
 type Labels = Vec<(&'static str, String)>;
 
 /// Name, type, help text, and how to read the value from a `T`.
@@ -70,8 +72,9 @@ const TRAFFIC: &[Definition<Traffic>] = &[
     ("service_sent_bytes", Counter, "Payload sent into the tunnel", |t| t.sent_bytes as f64),
     ("service_received_bytes", Counter, "Payload received from the tunnel", |t| t.received_bytes as f64),
     ("service_dropped_datagrams", Counter, "Datagrams given up", |t| t.dropped_datagram_count as f64),
-    ("service_dropped_messages", Counter, "TCP messages given up after their sender had closed", |t| t.dropped_message_count as f64),
 ];
+#[rustfmt::skip]
+const DROPPED_MESSAGES: &[Definition<u64>] = &[("service_dropped_messages", Counter, "TCP messages given up after their sender had closed", |n| *n as f64)];
 
 #[rustfmt::skip]
 const UDP: &[Definition<UdpStatus>] = &[
@@ -219,12 +222,17 @@ impl MetricWriter<'_> {
                 .map(|l| (build_label("link", &l.name), &l.billing)),
         )?;
         self.write(LINK, links.map(|l| (build_label("link", &l.name), &l.link)))?;
-        let forwards = agent.forwards.iter().map(|forward| {
-            let service = build_label("service", &forward.service);
-            let listen = build_label("listen", forward.listen);
-            let protocol = build_label("protocol", forward.protocol);
-            ([service, listen, protocol].concat(), forward)
-        });
+        let build_labels = |service: &Name, listen, protocol| {
+            let service = build_label("service", service);
+            [
+                service,
+                build_label("listen", listen),
+                build_label("protocol", protocol),
+            ]
+            .concat()
+        };
+        let forwards =
+            (agent.forwards.iter()).map(|f| (build_labels(&f.service, f.listen, f.protocol), f));
         let states = forwards.clone();
         self.write(
             FORWARD,
@@ -233,7 +241,18 @@ impl MetricWriter<'_> {
         self.write_service_states((forwards.clone()).map(|(labels, f)| (labels, f.service_state)))?;
         let streams = forwards.clone();
         self.write(RESUMABLE, streams.map(|(labels, f)| (labels, &f.resumable)))?;
-        self.write(TRAFFIC, forwards.map(|(labels, f)| (labels, &f.traffic)))?;
+        self.write(
+            TRAFFIC,
+            forwards.clone().map(|(labels, f)| (labels, &f.traffic)),
+        )?;
+        let removed = (agent.removed_forwards.iter()).map(|f| {
+            (
+                build_labels(&f.service, f.listen, Protocol::Tcp),
+                f.dropped_message_count,
+            )
+        });
+        let counts = forwards.map(|(labels, f)| (labels, f.traffic.dropped_message_count));
+        self.write(DROPPED_MESSAGES, counts.chain(removed))?;
         self.write(SPOOL, agent.spool.iter().map(|spool| (Vec::new(), spool)))
     }
 
@@ -302,7 +321,14 @@ impl MetricWriter<'_> {
         let udp_services =
             (services.clone()).filter_map(|(labels, s)| Some((labels, s.udp.as_ref()?)));
         self.write(UDP, udp_services)?;
-        self.write(TRAFFIC, services.map(|(labels, s)| (labels, &s.traffic)))
+        self.write(
+            TRAFFIC,
+            services.clone().map(|(labels, s)| (labels, &s.traffic)),
+        )?;
+        self.write(
+            DROPPED_MESSAGES,
+            services.map(|(labels, s)| (labels, s.traffic.dropped_message_count)),
+        )
     }
 
     /// Writes one series for each possible state, so that none appears or vanishes at a change.

@@ -380,3 +380,30 @@ fn bad_file_changes_nothing_and_the_status_names_its_fault() {
     check_connection(&mut connection);
     finish_feeds(&testbed, &feeds);
 }
+
+#[test]
+fn a_removed_forward_counts_the_message_that_it_drops() {
+    let (mut testbed, metrics) = start_fast_testbed();
+    let address = testbed.get_forward_address(0, Service::Records);
+    let Connection {
+        mut client, server, ..
+    } = testbed.connect(0, Service::Records).unwrap();
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    client.write_all(b"message").unwrap();
+    drop(client);
+    edit_tables(&mut testbed.agents[0], "forwards", |forwards| {
+        forwards.remove(Service::Records as usize);
+    });
+    reload(&testbed.agents[0], metrics);
+    // The service has a part of the stream, so no other can take it.
+    testbed.gateways[0].start().unwrap();
+    drop(server);
+    set_outages(&mut testbed, &[0], &[]);
+    let series = format!(
+        r#"dropped_messages_total{{service="records",listen="{address}",protocol="tcp"}} 1"#
+    );
+    let has_series = || get_http(metrics, "/metrics").1.contains(&series);
+    wait_until("the count", has_series);
+    sleep(Duration::from_secs(3));
+    assert!(has_series());
+}

@@ -50,6 +50,10 @@ impl MessageQueue {
         })
     }
 
+    pub fn get_dropped_count(&self) -> u64 {
+        self.dropped_count.load(Relaxed)
+    }
+
     pub(super) fn add_connection(self: &Arc<Self>) -> QueueEntry {
         let (accept_time, change) = (Instant::now(), Arc::new(Notify::new()));
         QueueEntry {

@@ -5,6 +5,7 @@
 //! existing ones. No reload drops a message. An address that stays keeps its socket.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +13,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout};
 use tracing::info;
+use trenza_wire::status::RemovedForward;
 
 use crate::agent::forward::{Forward, HeldCount, MessageQueue, take_held_counts};
 use crate::agent::listener::{Listener, WeakListener};
 use crate::agent::{Agent, STOP_TIMEOUT};
-use crate::config::{ForwardConfig, Protocol};
+use crate::config::{ForwardConfig, Name, Protocol};
 
 /// How often a predecessor checks that a reload has not removed its successor.
 const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,8 +37,27 @@ pub struct ForwardSet {
     pub listening: Vec<Entry>,
     /// Those without a listener, which have yet to be stopped.
     pub retired: Vec<Arc<Forward>>,
+    /// The queues of removed TCP forwards, with their service and address, whose counters last.
+    removed_queues: Vec<(Name, SocketAddr, Arc<MessageQueue>)>,
     /// By service, the messages that the previous process has held at its end, until a forward counts them.
     inherited_counts: Option<HashMap<String, u64>>,
+}
+
+impl ForwardSet {
+    pub fn list_removed_forwards(&mut self) -> Vec<RemovedForward> {
+        (self.removed_queues)
+            .retain(|(.., queue)| Arc::strong_count(queue) > 1 || queue.get_dropped_count() > 0);
+        let removed = self.removed_queues.iter().filter(|(service, listen, _)| {
+            let labels = (service, *listen, Protocol::Tcp);
+            let mut listening = self.listening.iter().map(|entry| &entry.config);
+            listening.all(|each| (&each.service, each.listen, each.protocol) != labels)
+        });
+        Vec::from_iter(removed.map(|(service, listen, queue)| RemovedForward {
+            service: service.clone(),
+            listen: *listen,
+            dropped_message_count: queue.get_dropped_count(),
+        }))
+    }
 }
 
 fn shares_port(first: &ForwardConfig, second: &ForwardConfig) -> bool {
@@ -125,6 +146,12 @@ impl Agent {
         {
             info!(service = config.service.as_str(), listen = %config.listen, "retiring a forward");
             (set.listening.iter()).for_each(|entry| entry.forward.inherit_counts(&forward));
+            let has_queue = |entry: &Entry| Arc::ptr_eq(&entry.forward.messages, &forward.messages);
+            if config.protocol == Protocol::Tcp && !set.listening.iter().any(has_queue) {
+                let (service, listen) = (config.service.clone(), forward.get_status().listen);
+                (set.removed_queues).retain(|old| (&old.0, old.1) != (&service, listen));
+                (set.removed_queues).push((service, listen, Arc::clone(&forward.messages)));
+            }
             set.retired.push(Arc::clone(&forward));
             tokio::spawn(Arc::clone(self).stop_retired_forward(config, forward));
         }
@@ -133,6 +160,12 @@ impl Agent {
 
     fn create_queue(&self, config: &ForwardConfig, state_directory: &Path) -> Arc<MessageQueue> {
         let set = &mut *self.forwards.lock().unwrap();
+        if config.protocol == Protocol::Tcp
+            && let Some(index) = (set.removed_queues.iter())
+                .position(|old| (&old.0, old.1) == (&config.service, config.listen))
+        {
+            return set.removed_queues.remove(index).2;
+        }
         let counts =
             (set.inherited_counts).get_or_insert_with(|| take_held_counts(state_directory));
         let dropped_count = (config.protocol == Protocol::Tcp)

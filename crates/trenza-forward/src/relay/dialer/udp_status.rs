@@ -3,7 +3,9 @@
 //! Invariant: each cause of missing datagrams that only an operator can remove has a warning.
 
 use std::net::SocketAddr;
-use std::sync::Mutex;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use tracing::warn;
@@ -21,12 +23,15 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Counts one kind of fault, and keeps a recent description of it.
 #[derive(Default)]
-pub struct FaultRecord(Mutex<(u64, Option<(Instant, String)>)>);
+pub struct FaultRecord {
+    count: Arc<AtomicU64>,
+    latest: Mutex<Option<(Instant, String)>>,
+}
 
 impl FaultRecord {
     pub fn record_fault(&self, describe: impl FnOnce() -> String) {
-        let (count, latest) = &mut *self.0.lock().unwrap();
-        *count += 1;
+        self.count.fetch_add(1, Relaxed);
+        let latest = &mut *self.latest.lock().unwrap();
         if (latest.as_ref()).is_none_or(|(time, _)| time.elapsed() >= LOG_INTERVAL) {
             let (_, description) = latest.insert((Instant::now(), describe()));
             warn!("{description}");
@@ -34,16 +39,24 @@ impl FaultRecord {
     }
 
     fn get_count(&self) -> u64 {
-        self.0.lock().unwrap().0
+        self.count.load(Relaxed)
     }
 
     fn get_warning(&self) -> Option<String> {
-        let (time, description) = self.0.lock().unwrap().1.clone()?;
+        let (time, description) = self.latest.lock().unwrap().clone()?;
         (time.elapsed() < WARNING_DURATION).then_some(description)
     }
 }
 
 impl ServiceDialer {
+    /// Makes a new dialer continue the count of the one that a reload replaces with it.
+    pub fn with_refusal_count_of(mut self, previous: Option<&Self>) -> Self {
+        if let Some((sources, previous)) = Arc::get_mut(&mut self.sources).zip(previous) {
+            sources.refused_flows.count = Arc::clone(&previous.sources.refused_flows.count);
+        }
+        self
+    }
+
     /// Records a datagram that `sender` has sent to a flow whose service is at `service`.
     pub fn record_foreign_reply(
         &self,
