@@ -1,12 +1,15 @@
 //! Versioned JSON files in a state directory, whose loss must never stop the traffic.
+//!
+//! Invariant: no save replaces a file that a later mount has brought, and that this process has never read.
 
 use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, ensure};
-use rustix::fs::{AtFlags, renameat, unlinkat};
+use rustix::fs::{AtFlags, CWD, StatxFlags, renameat, statx, unlinkat};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::warn;
@@ -22,13 +25,60 @@ struct Envelope<T> {
 }
 
 /// The lock orders the writers of the path.
-pub struct StateFile(Arc<Mutex<PathBuf>>);
+pub struct StateFile(Arc<Mutex<KnownFile>>);
+
+/// The file as this process has last read or written it.
+struct KnownFile {
+    path: PathBuf,
+    mount_id: Option<MountId>,
+    content_hash: Option<u64>,
+}
+
+/// The device's numbers, and the mount's ID, which Linux reports from 5.8 on.
+type MountId = (u32, u32, u64);
+
+/// That of the directory of `path`, or of its nearest ancestor that exists.
+fn read_mount_id(path: &Path) -> Option<MountId> {
+    let read_status = |path| statx(CWD, path, AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok();
+    let status = path.ancestors().skip(1).find_map(read_status)?;
+    Some((
+        status.stx_dev_major,
+        status.stx_dev_minor,
+        status.stx_mnt_id,
+    ))
+}
+
+fn hash_content(bytes: &[u8]) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(bytes)
+}
+
+impl KnownFile {
+    fn replace_content(&mut self, bytes: &[u8]) -> Result<()> {
+        let mount_id = read_mount_id(&self.path);
+        if mount_id != self.mount_id {
+            let content_hash = match read_file(&self.path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => None,
+                content => Some(hash_content(&content?)),
+            };
+            ensure!(
+                content_hash.is_none() || content_hash == self.content_hash,
+                "{} was mounted after the start; restart this process to use it",
+                self.path.display()
+            );
+        }
+        replace_file(&self.path, bytes)?;
+        (self.mount_id, self.content_hash) = (mount_id, Some(hash_content(bytes)));
+        Ok(())
+    }
+}
 
 impl StateFile {
     /// Returns the file with its content. An unreadable file is renamed, so that no save replaces it.
     pub fn open<T: Default + DeserializeOwned>(path: PathBuf) -> (Self, T) {
+        let (mount_id, bytes) = (read_mount_id(&path), read_file(&path));
+        let content_hash = bytes.as_deref().ok().map(hash_content);
         let read_content = || -> Result<T> {
-            let envelope: Envelope<T> = match read_file(&path) {
+            let envelope: Envelope<T> = match bytes {
                 Err(error) if error.kind() == ErrorKind::NotFound => return Ok(T::default()),
                 bytes => serde_json::from_slice(&bytes?)?,
             };
@@ -44,7 +94,12 @@ impl StateFile {
             warn!(?path, ?new_path, is_renamed, %error, "ignoring an unreadable state file");
             T::default()
         });
-        (Self(Arc::new(Mutex::new(path))), content)
+        let file = KnownFile {
+            path,
+            mount_id,
+            content_hash,
+        };
+        (Self(Arc::new(Mutex::new(file))), content)
     }
 
     /// Replaces the content atomically, and logs a failure.
@@ -56,12 +111,11 @@ impl StateFile {
 
     /// Replaces the content atomically and durably, for a caller that acknowledges it.
     pub async fn try_save(&self, content: impl Serialize + Send + 'static) -> Result<()> {
-        let path = Arc::clone(&self.0);
+        let file = Arc::clone(&self.0);
         let write_content = move || -> Result<()> {
             let version = VERSION;
             let bytes = serde_json::to_vec(&Envelope { version, content })?;
-            replace_file(&path.lock().unwrap(), &bytes)?;
-            Ok(())
+            file.lock().unwrap().replace_content(&bytes)
         };
         tokio::task::spawn_blocking(write_content).await?
     }

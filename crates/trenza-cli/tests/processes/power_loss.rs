@@ -7,6 +7,7 @@ mod false_marks;
 mod frozen_store;
 mod overlayfs;
 mod spool_disk;
+mod state_disk;
 mod store_commands;
 
 use std::fs;

@@ -22,6 +22,8 @@ impl CredentialFiles {
 pub(super) struct ReceivedLists {
     state_directory: PathBuf,
     saved: RevocationBundle,
+    /// What another process has saved, on a disk that was mounted after the start. The file keeps it.
+    inherited: RevocationBundle,
 }
 
 impl ReceivedLists {
@@ -29,14 +31,23 @@ impl ReceivedLists {
         Self {
             state_directory: state_directory.to_owned(),
             saved: CredentialFiles::read_received_revocations(state_directory),
+            inherited: RevocationBundle::default(),
         }
     }
 
     /// Writes `bundle` unless the file has it. It blocks. The saved lists report a failure of the same disk.
     pub fn save_bundle(&mut self, bundle: RevocationBundle) {
-        if bundle != self.saved
-            && write_state_file(&self.state_directory, FILE_NAME, &bundle.to_pem()).is_ok()
-        {
+        if bundle == self.saved {
+            return;
+        }
+        let present = CredentialFiles::read_received_revocations(&self.state_directory);
+        let is_known =
+            |list| self.saved.lists.contains(list) || self.inherited.lists.contains(list);
+        if !present.lists.iter().all(is_known) {
+            self.inherited = present;
+        }
+        let text = bundle.to_pem() + &self.inherited.to_pem();
+        if write_state_file(&self.state_directory, FILE_NAME, &text).is_ok() {
             self.saved = bundle;
         }
     }

@@ -17,6 +17,8 @@ type Lists = Vec<CertificateRevocationListDer<'static>>;
 pub(super) struct SavedLists {
     state_directory: PathBuf,
     lists: Lists,
+    /// What another process has saved, on a disk that was mounted after the start. The file keeps it.
+    inherited_lists: Lists,
     has_failed: bool,
 }
 
@@ -33,6 +35,7 @@ impl SavedLists {
         Self {
             state_directory: state_directory.to_owned(),
             lists,
+            inherited_lists: Vec::new(),
             has_failed: false,
         }
     }
@@ -47,7 +50,18 @@ impl SavedLists {
             return;
         }
         let directory = &self.state_directory;
-        match write_state_file(directory, FILE_NAME, &encode_revocation_lists(&lists)) {
+        let present = read_state_sections(&directory.join(FILE_NAME), REVOCATION_LIST_LABEL);
+        for list in present.unwrap_or_default() {
+            if !self.lists.contains(&list) && !self.inherited_lists.contains(&list) {
+                self.inherited_lists.push(list);
+            }
+        }
+        let inherited = self
+            .inherited_lists
+            .iter()
+            .filter(|each| !lists.contains(each));
+        let text = encode_revocation_lists(&Vec::from_iter(lists.iter().chain(inherited).cloned()));
+        match write_state_file(directory, FILE_NAME, &text) {
             Ok(()) => (self.lists, self.has_failed) = (lists, false),
             Err(error) => {
                 if !std::mem::replace(&mut self.has_failed, true) {

@@ -1,0 +1,66 @@
+//! A state disk that is mounted late, or is frozen at the start.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use nix::sched::{CloneFlags, unshare};
+use rustix::process::Signal;
+use trenza_testbed::{Node, Service};
+
+use crate::operations::*;
+
+fn stop_node(node: &mut Node) {
+    node.send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(node);
+}
+
+fn run_on_path(command_line: &str, path: &Path) {
+    let mut words = command_line.split(' ');
+    run_successfully(Command::new(words.next().unwrap()).args(words).arg(path));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_process_that_started_without_its_state_disk_replaces_none_of_its_files() {
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    run_on_path("mount --make-rprivate", "/".as_ref());
+    let mut testbed = create_clean_testbed(1, 2, 200);
+    let list_path = testbed.directory().join("pki/ca.crl");
+    let first_list = fs::read(&list_path).unwrap();
+    run_successfully(&mut create_cert_command(
+        &testbed,
+        "revoke --name ambulance-002",
+    ));
+    testbed.gateways[0].start().unwrap();
+    testbed.agents[0].start().unwrap();
+    testbed.connect(0, Service::Monitor).unwrap();
+    stop_node(&mut testbed.agents[0]);
+    stop_node(&mut testbed.gateways[0]);
+    fs::write(&list_path, first_list).unwrap();
+
+    for (node, name) in [
+        (&mut testbed.agents[0], "usage.json"),
+        (&mut testbed.gateways[0], "fleet.json"),
+    ] {
+        let directory = node.state_directory();
+        let content = fs::read(directory.join(name)).unwrap();
+        run_on_path("mount -t tmpfs -o ro tmpfs", &directory);
+        let process = node.spawn_logged(&mut node.create_command(if name == "usage.json" {
+            "agent"
+        } else {
+            "gateway"
+        }));
+        node.process = Some(process.unwrap());
+        wait_until("the start", || {
+            node.read_log().matches(" started").count() >= 2
+        });
+        run_on_path("umount --lazy", &directory);
+        // A write that has failed is repeated each second.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        stop_node(node);
+        assert!(fs::read(directory.join(name)).unwrap() == content, "{name}");
+    }
+    testbed.gateways[0].start().unwrap();
+    wait_for_status(&testbed.gateways[0], "/credentials/revoked_count", 1);
+}
