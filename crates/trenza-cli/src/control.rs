@@ -5,6 +5,7 @@ use std::fs::{File, Permissions, TryLockError};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::net::UnixListener as StdUnixListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -102,11 +103,14 @@ impl DirectoryListener {
     fn bind(state_directory: &Path) -> io::Result<Self> {
         // A recursive creation would report a failed disk as "File exists".
         state_directory.try_exists()?;
-        let mut builder = std::fs::DirBuilder::new();
-        builder
-            .recursive(true)
-            .mode(0o750)
-            .create(state_directory)?;
+        // On a frozen disk, mkdir(2) blocks even for a directory that exists.
+        if !state_directory.is_dir() {
+            let mut builder = std::fs::DirBuilder::new();
+            builder
+                .recursive(true)
+                .mode(0o750)
+                .create(state_directory)?;
+        }
         let directory = File::open(state_directory)?;
         match directory.try_lock() {
             Err(TryLockError::WouldBlock) => {
@@ -114,12 +118,16 @@ impl DirectoryListener {
             }
             result => result?,
         }
-        let socket = match bind_socket(&directory) {
-            Err(error) if trenza::is_disk_fault(&error) => {
+        let copy = directory.try_clone()?;
+        let result = trenza::run_with_disk_timeout(move || bind_socket(&copy));
+        let socket = match result.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into())) {
+            Err(error)
+                if trenza::is_disk_fault(&error) || error.kind() == io::ErrorKind::TimedOut =>
+            {
                 warn!(%error, "cannot create control.sock until state_directory is writable");
                 None
             }
-            result => Some(result?),
+            result => Some(register_socket(result?)?),
         };
         Ok(Self {
             socket,
@@ -145,7 +153,12 @@ impl DirectoryListener {
             let metadata = tokio::fs::symlink_metadata(path).await;
             let own_inode = self.socket.as_ref().map(|(_, inode)| *inode);
             if !metadata.is_ok_and(|metadata| Some(metadata.ino()) == own_inode) {
-                match bind_socket(&self.locked_directory) {
+                let copy = self.locked_directory.try_clone();
+                let result = tokio::task::spawn_blocking(move || bind_socket(&copy?)).await;
+                match result
+                    .unwrap_or_else(|error| Err(error.into()))
+                    .and_then(register_socket)
+                {
                     Ok(socket) => return socket,
                     Err(error) => debug!(%error, "cannot bind control.sock again"),
                 }
@@ -169,14 +182,19 @@ impl DirectoryListener {
     }
 }
 
+fn register_socket((socket, inode): (StdUnixListener, u64)) -> io::Result<(UnixListener, u64)> {
+    socket.set_nonblocking(true)?;
+    Ok((UnixListener::from_std(socket)?, inode))
+}
+
 /// Replaces the socket in `directory`, and returns the new one with its inode number.
-fn bind_socket(directory: &File) -> io::Result<(UnixListener, u64)> {
+fn bind_socket(directory: &File) -> io::Result<(StdUnixListener, u64)> {
     let path = get_socket_path(directory);
     match std::fs::remove_file(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => {}
         result => result?,
     }
-    let listener = UnixListener::bind(&path)?;
+    let listener = StdUnixListener::bind(&path)?;
     // The directory's owner may have replaced the socket with a link, which chmod(2) would follow.
     let flags = libc::O_PATH | libc::O_NOFOLLOW;
     let entry = File::options().read(true).custom_flags(flags).open(&path)?;

@@ -1,4 +1,4 @@
-//! A thread for diagnostic files, so that a slow disk delays no worker.
+//! Threads for files, so that a slow disk delays no worker and no start.
 
 use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
@@ -9,6 +9,18 @@ const MAX_QUEUED_JOBS: usize = 16_384;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Job = Box<dyn FnOnce() + Send>;
+
+/// Runs `job` on a thread, and returns `None` if it has not ended within `WAIT_TIMEOUT`. It then continues,
+/// since each write to a frozen file system blocks until the thaw.
+#[doc(hidden)]
+pub fn run_with_disk_timeout<T: Send + 'static>(
+    job: impl FnOnce() -> T + Send + 'static,
+) -> Option<T> {
+    let (sender, receiver) = sync_channel(1);
+    let builder = std::thread::Builder::new().name("trenza-files".into());
+    builder.spawn(move || drop(sender.send(job()))).ok()?;
+    receiver.recv_timeout(WAIT_TIMEOUT).ok()
+}
 
 /// Runs jobs in order. The thread ends with the last clone.
 #[derive(Clone, Debug)]

@@ -29,14 +29,14 @@ pub(crate) fn register_process(endpoint: &mut Endpoint, state_directory: &Path, 
     endpoint.limit_stateless_resets(serials[0], &serials[1..]);
     // No sync delays the start: without this record, the next process's start notice ends the connections.
     let text = String::from_iter(serials.iter().map(|serial| format!("{serial:016x}\n")));
-    let write_text = || {
+    let write_text = move || {
         let mut options = File::options();
         options.custom_flags(libc::O_NOFOLLOW);
         let mut file = (options.write(true).create(true).truncate(false)).open(&path)?;
         file.write_all(text.as_bytes())?;
         file.set_len(text.len() as u64)
     };
-    if let Err(error) = write_text() {
+    if let Some(Err(error)) = crate::run_with_disk_timeout(write_text) {
         tracing::warn!(?state_directory, %error, "cannot write {FILE_NAME}");
     }
 }

@@ -51,6 +51,8 @@ pub use custom_link::CustomLink;
 pub use endpoint::Endpoint;
 pub use error::EndpointError;
 pub use events::{ConnectionEvent, Events};
+#[doc(hidden)]
+pub use file_thread::run_with_disk_timeout;
 pub use network::{InterfaceStatus, ensure_interface_support};
 pub use pause_guard::{ConfirmationError, PauseGuard};
 #[doc(inline)]

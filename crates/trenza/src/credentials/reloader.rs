@@ -148,7 +148,10 @@ impl CredentialReloader {
             saved_certificates: Mutex::new(state_directory.map(SavedCertificates::load)),
             run_lock: Default::default(),
         });
-        reloader.save_state();
+        if state_directory.is_some() {
+            let reloader = Arc::clone(&reloader);
+            crate::run_with_disk_timeout(move || reloader.save_state());
+        }
         Ok(reloader)
     }
 

@@ -37,17 +37,25 @@ pub fn take_held_counts(state_directory: &Path) -> HashMap<String, u64> {
     let mut counts = HashMap::new();
     let directory = state_directory.join(DIRECTORY_NAME);
     let entries = open_path(&directory, SEARCH_FLAGS).and_then(|_| fs_err::read_dir(&directory));
-    for path in (entries.into_iter().flatten().flatten()).map(|entry| entry.path()) {
-        let text = String::from_utf8(read_file(&path).unwrap_or_default()).unwrap_or_default();
+    let paths = Vec::from_iter((entries.into_iter().flatten().flatten()).map(|entry| entry.path()));
+    for path in &paths {
+        let text = String::from_utf8(read_file(path).unwrap_or_default()).unwrap_or_default();
         let service = path.file_stem().unwrap_or_default().to_string_lossy();
         if let Ok(count @ 1..) = text.trim().parse::<u64>() {
             warn!(%service, count, "the agent's previous process has dropped messages at its end");
             let sum: &mut u64 = counts.entry(service.into_owned()).or_default();
             *sum = sum.saturating_add(count);
         }
-        if let Err(error) = fs_err::remove_file(&path) {
-            warn!(%error, "cannot remove a count of held messages");
-        }
+    }
+    if !paths.is_empty() {
+        trenza::run_with_disk_timeout(move || {
+            for error in paths
+                .iter()
+                .filter_map(|path| fs_err::remove_file(path).err())
+            {
+                warn!(%error, "cannot remove a count of held messages");
+            }
+        });
     }
     counts
 }

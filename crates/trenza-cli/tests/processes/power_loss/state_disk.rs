@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use nix::sched::{CloneFlags, unshare};
 use rustix::process::Signal;
 use trenza_testbed::{Node, Service};
 
+use super::Mount;
 use crate::operations::*;
 
 fn stop_node(node: &mut Node) {
@@ -63,4 +64,38 @@ fn a_process_that_started_without_its_state_disk_replaces_none_of_its_files() {
     }
     testbed.gateways[0].start().unwrap();
     wait_for_status(&testbed.gateways[0], "/credentials/revoked_count", 1);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_agent_that_starts_on_a_frozen_state_disk_carries_its_feed() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let directory = testbed.agents[0].state_directory();
+    let _mount = Mount::create(&directory);
+    testbed.start().unwrap();
+    testbed.connect(0, Service::Monitor).unwrap();
+    testbed.agents[0].kill();
+    fs::create_dir_all(directory.join("held-messages")).unwrap();
+    fs::write(directory.join("held-messages/records.0"), "1").unwrap();
+    // The script thaws the disk when its input closes, also if this process is killed.
+    let script = r#"fsfreeze -f "$0"; touch frozen; cat; fsfreeze -u "$0""#;
+    let mut command = Command::new("sh");
+    (command.args(["-c", script]).arg(&directory)).current_dir(testbed.directory());
+    let mut freezer = command.stdin(Stdio::piped()).spawn().unwrap();
+    wait_until("the freeze", || testbed.directory().join("frozen").exists());
+
+    let agent = &mut testbed.agents[0];
+    agent.process = Some(
+        agent
+            .spawn_logged(&mut agent.create_command("agent"))
+            .unwrap(),
+    );
+    wait_until("the start", || {
+        agent.read_log().matches("agent started").count() == 2
+    });
+    let monitor = testbed.connect(0, Service::Monitor).unwrap();
+    assert_delivery(&monitor.client, &monitor.server);
+    freezer.wait().unwrap();
+    let mut status = testbed.agents[0].create_command("status");
+    wait_until("the status", || status.output().unwrap().status.success());
 }
