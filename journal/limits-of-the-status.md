@@ -5,7 +5,7 @@
 | Case | Why no measurement separates it |
 | --- | --- |
 | A hung service on another host, or with short connections | Its kernel acknowledges as that of a reading service does, until its buffer is full. It is `unverified` without a `health_check` |
-| The only gateway is silent | The agent receives nothing, as without coverage. `TrenzaProcessDown` names the gateway. A gateway could later relabel the stalls within its own downtime, which is not built |
+| The only gateway is silent | The agent receives nothing, as without coverage. `TrenzaProcessDown` names the gateway. The gateway [corrects](only-gateway-was-no-link.md) the stalls of its own downtime, but cannot see a cut in front of its host |
 | Two nodes behind a hashing balancer, if the second started less than a handshake before the first handshake | Its uptime was read at an unknown time within the handshake, so it may be a replacement. The next change of node shows it |
 
 ## `/rate` after a fall to 0.3 Mbit/s

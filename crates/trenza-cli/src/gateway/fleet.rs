@@ -1,5 +1,6 @@
 //! The fleet: this node's own vehicles, merged with those of the other nodes.
 
+mod absences;
 mod clock;
 mod clock_offset;
 mod cluster;
@@ -29,6 +30,7 @@ use trenza_wire::status::{
     NodeStatus, VehicleReport, VehicleState, VehicleStatus, sort_worst_first,
 };
 
+use self::absences::Absences;
 pub use self::clock::read_system_time_ms;
 use self::clock::{read_clock_ms, read_clock_step_ms};
 pub use self::cluster::Cluster;
@@ -92,6 +94,8 @@ pub struct Fleet {
     refusals: Mutex<Refusals>,
     /// Whether this node has no peers.
     is_isolated: AtomicBool,
+    /// Whether a vehicle has listed several gateways.
+    has_other_gateways: AtomicBool,
     missing_peers_warning: Once,
     file: StateFile,
     forgotten_file: StateFile,
@@ -108,6 +112,8 @@ impl Fleet {
         let (forgotten_file, forgotten) = StateFile::open(state_directory.join("forgotten.json"));
         let table = Table::restore(now_ms, vehicles, forgotten);
         let restored = table.list_vehicles().into_iter();
+        let silent = (restored.clone()).filter(|vehicle| vehicle.state == VehicleState::Stalled);
+        let absences = Absences::new(now_ms, silent.map(|each| each.name.clone()).collect());
         let restored = restored.filter(|vehicle| vehicle.node_id == node_id);
         let sample_state = SampleState {
             time_ms: now_ms,
@@ -125,11 +131,12 @@ impl Fleet {
             registrations: Mutex::default(),
             local_vehicles: Mutex::default(),
             table: Mutex::new(table),
+            has_other_gateways: AtomicBool::default(),
             missing_peers_warning: Once::new(),
             file,
             forgotten_file,
             saved_forgotten_version: Default::default(),
-            events: FleetHistory::open(state_directory),
+            events: FleetHistory::open(state_directory, absences),
             stall_count: AtomicU64::default(),
         }
     }
@@ -164,6 +171,7 @@ impl Fleet {
 
     pub fn record_report(&self, name: &str, report: Box<VehicleReport>) {
         if report.gateways.len() > 1 && self.is_isolated.load(Relaxed) {
+            self.has_other_gateways.store(true, Relaxed);
             self.missing_peers_warning.call_once(|| {
                 warn!(
                     vehicle = name,
@@ -261,9 +269,17 @@ impl Fleet {
         let registrations = self.take_registrations();
         let now_ms = read_clock_ms();
         let mut state = self.sample_state.lock().unwrap();
-        if now_ms - std::mem::replace(&mut state.time_ms, now_ms) > MAX_SAMPLE_GAP_MS {
+        let (previous_ms, mut absences) = (
+            std::mem::replace(&mut state.time_ms, now_ms),
+            self.events.absences.lock().unwrap(),
+        );
+        if now_ms - previous_ms > MAX_SAMPLE_GAP_MS {
             state.resume_time_ms = now_ms;
+            absences.record_pause(previous_ms, now_ms);
         }
+        absences.is_only_gateway =
+            self.is_isolated.load(Relaxed) && !self.has_other_gateways.load(Relaxed);
+        drop(absences);
         let context = SampleContext {
             now_ms,
             has_paused: now_ms - state.resume_time_ms <= SILENCE_TIMEOUT_MS,

@@ -18,6 +18,7 @@ use trenza_wire::status::{
 };
 
 use super::Fleet;
+use super::absences::Absences;
 use super::clock::{read_clock_ms, read_clock_step_ms, read_system_time_ms};
 use super::table::{ClusterView, compute_current_status, shift_times};
 
@@ -31,12 +32,13 @@ const FIRST_REPORTED_STALL_ID: i64 = 2 << 47;
 
 pub struct FleetHistory {
     pub history: Arc<History>,
+    pub(super) absences: Mutex<Absences>,
     /// When each vehicle's next message may be read, on any of its streams.
     read_times: Mutex<HashMap<String, Instant>>,
 }
 
 impl FleetHistory {
-    pub fn open(state_directory: &Path) -> Self {
+    pub(super) fn open(state_directory: &Path, absences: Absences) -> Self {
         let history = History::open(Options {
             path: state_directory.join("events.db"),
             max_size: 4 << 30,
@@ -49,6 +51,7 @@ impl FleetHistory {
         history.start_expiry(read_system_time_ms);
         Self {
             history,
+            absences: Mutex::new(absences),
             read_times: Mutex::default(),
         }
     }
@@ -124,6 +127,11 @@ impl FleetHistory {
         let (now_ms, count) = (read_system_time_ms(), events.len());
         for (index, mut event) in events.into_iter().enumerate() {
             event.sanitize_values(now_ms);
+            (self.absences.lock().unwrap()).correct_cause(
+                vehicle,
+                &mut event,
+                read_clock_step_ms(),
+            );
             if let Some(stall) = event
                 .get_stall()
                 .filter(|stall| stall.has_ended && stall.duration_ms > 0)

@@ -6,6 +6,7 @@ use trenza_emulator::LinkConfig;
 use super::events::{list_events, select_events, wait_for_event};
 use super::measured_feed::{MeasuredFeed, Route};
 use super::*;
+use crate::support::start_feeds;
 
 const FAULT_DURATION: Duration = Duration::from_secs(7);
 
@@ -230,5 +231,26 @@ fn an_outage_is_the_cause_although_the_agent_dies_early_in_it() {
         let pattern = json!({"cause": "no_link", "has_ended": true});
         let stall = wait_for_event(gateway, pattern);
         assert_eq!(list_causes(&stall)[..2], ["no_link", "agent_restart"]);
+    }
+}
+
+#[test]
+fn a_pause_and_a_crash_of_the_only_gateway_have_the_cause_gateway() {
+    for signal in [Signal::STOP, Signal::KILL] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        testbed.add_connectors(1).unwrap();
+        testbed.start().unwrap();
+        let feeds = start_feeds(&testbed);
+        sleep(Duration::from_secs(3));
+        testbed.gateways[0].send_signal(signal).unwrap();
+        sleep(FAULT_DURATION);
+        match signal {
+            Signal::STOP => testbed.gateways[0].send_signal(Signal::CONT).unwrap(),
+            _ => testbed.gateways[0].start().unwrap(),
+        }
+        let gateway = &testbed.gateways[0];
+        wait_for_event(gateway, json!({"cause": "gateway", "has_ended": true}));
+        assert!(select_events(&list_events(gateway, &[]), &json!({"cause": "no_link"})).is_empty());
+        drop(feeds);
     }
 }
