@@ -1,21 +1,43 @@
-# A stopping node began messages that its exit cut off
+# A planned stop cut off every message of a backlog
 
-**Found by** an independent check of the connection's record, by a model, from the source.
+**Found by** an independent check of the connection's record, by a model, as "a stopping connector can begin a message late in its drain".
 
-**How it showed.** A link of 2 Mbit/s had a backlog of 12 messages of 400 kB, each of which needs under 2 s. A planned stop of the connector, or of a direct service's gateway, gave the service a part of one message and a reset.
+**How it showed.** Closed clients had left a backlog on a slow link, and the node got SIGTERM 3 s later. Each message needed under 2 s of the link.
 
-**Cause.** A backlog's streams are open long before their bytes leave. The node served each one whose bytes came, until its exit. So some message was always in progress at that moment, however short the messages were.
+| Backlog, link and node | Cut off before | With the refusals alone | With both changes |
+| --- | --- | --- | --- |
+| 12 of 400 kB, 2 Mbit/s, connector | 12 | 12 | 0 |
+| 60 of 60 kB, 2 Mbit/s, connector | 55 | 55 | 0 |
+| 30 of 200 kB, 1 Mbit/s, a direct service's gateway | 30 | 30 | 0 |
+
+**A wrong guess.** The lead assumed that messages leave one after another, so that only the last one is cut off. A test for that passed without any fix, because it waited for a first message, and all of them
+ended together. The streams of one class take turns, so all 4 MiB of the window had begun within 0.1 s. A crash leaves all of those in doubt too.
+
+## The agent begins few messages
 
 | Option | Result |
 | --- | --- |
-| Begin a message only once it has arrived whole | Not built. The stream's window is 64 KiB at a connector, and an open client's request has no end |
-| **A connector refuses every unread stream from SIGTERM on** | Chosen. The refusal proves the bytes unseen, and the messages in progress get the whole link for 5 s |
+| A longer drain | Not built. The window takes 130 s at 256 kbit/s, and a node cannot tell a message from an endless stream |
+| The node holds each message until it is whole | Not built. It costs the node 4 MiB for each forward, and an open client's request has no end |
+| One message at a time | Not built. Short ones would get one round trip each, and a service that does not read one would block all |
+| Open every stream, and delay its first write | Not built. A service would close connections that stay idle for minutes |
+| **A message begins once those in transit, apart from the longest, need at most 1.5 s of the link's rate** | Chosen. A fast link keeps its window of 4 MiB. Short messages pass one long one, and one that takes four times its expected time no longer counts |
+
+## A stopping node begins none
+
+| Option | Result |
+| --- | --- |
+| A connector refuses every unread stream at SIGTERM | Failed in a rolling restart: a service that had just accepted one read a reset, although the message was about to arrive |
+| **It refuses new streams, and unused ones after 2 s** | Chosen. The refusal proves the bytes unseen, and the messages in progress get the whole link for 5 s |
 | The same without a change in the agent | An open client whose request was in transit, which the drain used to serve, would be reset. The agent now opens its stream again |
 | A gateway does the same from its drain's start | Not built. It would at once reset each open connection that has been idle so far |
 | **A gateway refuses unused streams after a quarter of its drain** | Chosen. That was 2 s before the end. A feed that reconnects to the only gateway is still served until then |
 
-**What remains.** A message that has begun, and needs longer than the drain. A node cannot tell it from an endless stream, and a stop needs a limit. A new connection would repeat its first bytes.
+**What remains.** A message that has begun, and needs longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. A message counts with the bytes that the agent has seen,
+or 512 KiB behind a full socket, so several longer ones, or clients that connect long before they write, can still begin together.
 
-**Cost.** A short message in transit to the only connector now waits for its restart. An agent of release 0.5 resets an open client whose request arrives in the round trip after SIGTERM.
+**Cost.** On a slow link, a short message waits behind two long ones, where it used to wait behind 4 MiB. One in transit to the only connector waits for its restart.
+An agent of release 0.5 resets an open client whose request arrives in the round trip after SIGTERM.
 
-**Tests.** `a_stopping_connector_begins_no_message_that_its_exit_cuts_off`, `a_draining_gateway_begins_no_message_that_its_exit_cuts_off`, `an_open_client_whose_request_meets_a_stopping_connector_is_served`.
+**Tests.** `a_stopping_connector_begins_no_message_that_its_exit_cuts_off`, `a_draining_gateway_begins_no_message_that_its_exit_cuts_off`, `an_open_client_whose_request_meets_a_stopping_connector_is_served`,
+`few_messages_are_incomplete_and_the_link_stays_busy`.

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trenza_forward::relay::tcp::{CopyBudget, MAX_MESSAGE_LENGTH};
 use trenza_linux::allocator::PurgeGuard;
 
@@ -122,6 +122,25 @@ impl QueueEntry {
                 None => self.change.notified().await,
             }
         }
+    }
+
+    pub fn has_link_room(&self, route: u64, length: u64, rate: u64) -> bool {
+        (self.queue.schedule.lock().unwrap()).has_link_room(
+            Instant::now(),
+            self.index,
+            route,
+            length,
+            rate,
+        )
+    }
+
+    /// Waits until the result of [`has_link_room`](Self::has_link_room) may have changed.
+    pub async fn wait_for_change(&self) {
+        drop(timeout(ROUTE_CHECK_INTERVAL, self.change.notified()).await);
+    }
+
+    pub fn record_message_length(&self, length: u64) {
+        (self.queue.schedule.lock().unwrap()).record_message_length(self.index, length);
     }
 
     pub fn take_turn(&self, route: u64, length: u64) -> Option<Turn> {

@@ -4,6 +4,8 @@
 //! into [`WINDOW_LENGTH`]. While the service refuses, only the oldest is sent. An open client waits for no
 //! message, only for earlier open clients.
 
+mod link_window;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -58,6 +60,9 @@ struct Transit {
     route: u64,
     length: u64,
     is_backlog: bool,
+    start_time: Instant,
+    /// What the link has to carry, as far as that is known. `length` is what it takes in memory.
+    message_length: u64,
 }
 
 struct Retry {
@@ -213,6 +218,27 @@ impl<W> Schedule<W> {
         true
     }
 
+    /// The message `index` has at least `length` bytes.
+    pub fn record_message_length(&mut self, index: u64, length: u64) {
+        if let Some(transit) = self.in_transit.get_mut(&index) {
+            transit.message_length = transit.message_length.max(length);
+        }
+    }
+
+    /// Whether the connection `index` may send `length` bytes on `route`, which carries `rate` bytes per second.
+    pub fn has_link_room(
+        &self,
+        now: Instant,
+        index: u64,
+        route: u64,
+        length: u64,
+        rate: u64,
+    ) -> bool {
+        let others = self.in_transit.values().filter(|each| each.route == route);
+        let others = others.map(|each| (each.start_time, each.message_length));
+        self.open_clients.contains_key(&index) || link_window::has_room(now, rate, length, others)
+    }
+
     /// Equal values of `route` lead to the same node.
     pub fn set_route(&mut self, route: u64) {
         if std::mem::replace(&mut self.route, route) != route {
@@ -278,6 +304,8 @@ impl<W> Schedule<W> {
             route,
             length: 0,
             is_backlog,
+            start_time: now,
+            message_length: 0,
         };
         self.in_transit.insert(index, transit);
         self.set_length(index, length);

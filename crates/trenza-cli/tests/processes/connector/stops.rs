@@ -95,10 +95,10 @@ fn check_rolling_restart(connector_count: usize) {
     );
 }
 
-/// The link needs 20 s for the backlog, so one message would be in progress at the end of the drain.
+/// The link needs 20 s for the backlog, and under 1 s for each message.
 fn check_stop_during_backlog(connector_count: usize) {
-    const MESSAGE_COUNT: u8 = 12;
-    const MESSAGE_LENGTH: usize = 400_000;
+    const MESSAGE_COUNT: u8 = 24;
+    const MESSAGE_LENGTH: usize = 200_000;
     let mut testbed = create_clean_testbed(1, 1, 2);
     if connector_count > 0 {
         testbed.add_connectors(connector_count).unwrap();
@@ -115,6 +115,7 @@ fn check_stop_during_backlog(connector_count: usize) {
     let mut indices = scope(|scope| {
         for index in 0..MESSAGE_COUNT {
             scope.spawn(move || send_message(testbed, &vec![index; MESSAGE_LENGTH]));
+            sleep(Duration::from_millis(50));
         }
         scope.spawn(move || {
             while let Ok(mut server) = testbed.accept(Service::Records)
@@ -135,15 +136,13 @@ fn check_stop_during_backlog(connector_count: usize) {
             is_done.store(true, Relaxed);
             drop(testbed.dial(0, Service::Records));
         });
-        let receive_index = || {
+        restart_node(&mut nodes[0]);
+        let receive_index = |_| {
             let (index, length) = results.recv_timeout(Duration::from_secs(60)).unwrap();
             assert_eq!(length, MESSAGE_LENGTH, "message {index} was cut off");
             index
         };
-        let first_index = receive_index();
-        restart_node(&mut nodes[0]);
-        let later_indices = (1..MESSAGE_COUNT).map(|_| receive_index());
-        Vec::from_iter(later_indices.chain([first_index]))
+        Vec::from_iter((0..MESSAGE_COUNT).map(receive_index))
     });
     indices.sort_unstable();
     assert_eq!(indices, Vec::from_iter(0..MESSAGE_COUNT));

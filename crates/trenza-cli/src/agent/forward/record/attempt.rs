@@ -79,8 +79,14 @@ impl Record<'_> {
                     self.entry.rejoin_queue();
                     continue;
                 }
-                let length = self.socket.count_received_bytes().min(MAX_COPY_CHARGE);
-                if let Some(turn) = self.entry.take_turn(id, length) {
+                let length = self.estimate_message_length();
+                if !self.entry.has_link_room(id, length, self.read_link_rate()) {
+                    Box::pin(self.entry.wait_for_change()).await;
+                    continue;
+                }
+                let charge = self.socket.count_received_bytes().min(MAX_COPY_CHARGE);
+                if let Some(turn) = self.entry.take_turn(id, charge) {
+                    self.entry.record_message_length(length);
                     self.update_deadline(|each| each.add_queue_delay(turn.queue_delay));
                     let ticket = turn.ticket;
                     return Ok(Route { target, id, ticket });

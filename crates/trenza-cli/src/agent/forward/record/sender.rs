@@ -10,6 +10,26 @@ use super::Record;
 pub const MAX_COPY_CHARGE: u64 = 512 << 10;
 const MAX_STREAM_CHARGE: u64 = 64 << 10;
 
+/// A socket with this many bytes may have closed its window, which hides the rest of the message.
+const MIN_FULL_BUFFER_LENGTH: u64 = 48 << 10;
+
+impl Record<'_> {
+    pub(super) fn estimate_message_length(&self) -> u64 {
+        match self.socket.count_received_bytes() {
+            length @ MIN_FULL_BUFFER_LENGTH.. if !self.socket.has_complete_message() => {
+                length.max(MAX_COPY_CHARGE)
+            }
+            length => length,
+        }
+    }
+
+    /// In bytes per second.
+    pub(super) fn read_link_rate(&self) -> u64 {
+        let connection = self.forward.dialer.watch_connection().borrow().clone();
+        connection.map_or(0, |each| each.rate_estimate(self.forward.dialer.class))
+    }
+}
+
 pub struct RecordSender<'a, S> {
     sender: S,
     record: &'a Record<'a>,
@@ -34,6 +54,7 @@ impl<'a, S> RecordSender<'a, S> {
         if length > MAX_MESSAGE_LENGTH {
             entry.handle_delivery();
         }
+        entry.record_message_length(self.record.estimate_message_length());
         entry.set_length(match socket.count_copied_bytes() {
             0 => length.min(MAX_STREAM_CHARGE),
             _ => socket.count_received_bytes().min(MAX_COPY_CHARGE),
