@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from entries import create_check, run_entry
+from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
@@ -11,7 +11,7 @@ ENTRIES = [
     create_check("tunnel.check_tunnel_segment_after_long_outage", "an expiry discards all segments of over 75 s"),
     create_check("tunnel.check_tunnel_datagrams_at_upgrade", "the upgrade resets the tunnel's streams"),
     create_check("tunnel.check_tunnel_requests_opened_in_outage", "the queued SYN lengthens TCP's retransmission timeout"),
-    create_check("tunnel.check_tunnel_feed_at_partition_after_crash", "the search begins in the standby's site"),
+    create_regression("tunnel.check_tunnel_feed_at_partition_after_crash"),
     create_check("tunnel.check_tunnel_connector_behind_one_gateway", "the session request waits at the primary"),
     create_check("tunnel.check_tunnel_connectors_with_two_addresses", "the agent asks for four of eight addresses"),
 ]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::address_check::AddressCheck;
 use super::dial::Dials;
 use super::directory::{Directory, Gateways};
-use super::failover::{EchoProber, FailoverMonitor, Search};
+use super::failover::{EchoBudget, EchoProber, FailoverMonitor, Search};
 use super::notification::Notification;
 use super::rebalance::Rebalancing;
 use super::standby::Standby;
@@ -60,8 +60,7 @@ pub(super) struct Interface {
     pub(super) address_check: Option<AddressCheck>,
     /// The address epoch of its link to the primary gateway, and when that link last started to work.
     pub(super) link_version: (u8, Instant),
-    /// When it may next ask several gateways at once for an echo.
-    pub(super) next_sweep_time: Instant,
+    pub(super) echo_budget: EchoBudget,
 }
 
 pub(super) struct Client {

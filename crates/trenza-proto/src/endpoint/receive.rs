@@ -22,20 +22,44 @@ const MAX_QUEUED_RESPONSES: usize = 4096;
 
 /// Datagrams that are sent without connection state.
 #[derive(Default)]
-pub(super) struct Responses(VecDeque<(FourTuple, Vec<u8>)>);
+pub(super) struct Responses {
+    ready: VecDeque<(FourTuple, Vec<u8>)>,
+    /// Each with its earliest send time. They leave in order.
+    delayed: VecDeque<(Instant, FourTuple, Vec<u8>)>,
+}
 
 impl Responses {
     /// Queues what `write` puts in a buffer of 1,200 bytes, unless the queue is full.
     pub(super) fn push(&mut self, route: FourTuple, write: impl FnOnce(&mut [u8]) -> usize) {
-        if self.0.len() < MAX_QUEUED_RESPONSES {
+        if self.ready.len() < MAX_QUEUED_RESPONSES {
             let mut buffer = [0; BASE_MTU as usize];
             let length = write(&mut buffer);
-            self.0.push_back((route, buffer[..length].to_vec()));
+            self.ready.push_back((route, buffer[..length].to_vec()));
+        }
+    }
+
+    /// Queues `datagram` for `send_time`, unless the queue is full.
+    pub(super) fn push_delayed(&mut self, send_time: Instant, route: FourTuple, datagram: Vec<u8>) {
+        if self.delayed.len() + self.ready.len() < MAX_QUEUED_RESPONSES {
+            self.delayed.push_back((send_time, route, datagram));
+        }
+    }
+
+    pub(super) fn next_deadline(&self) -> Instant {
+        self.delayed
+            .front()
+            .map_or(Instant::NEVER, |(time, ..)| *time)
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
+        while let Some((_, route, datagram)) = self.delayed.pop_front_if(|(time, ..)| *time <= now)
+        {
+            self.ready.push_back((route, datagram));
         }
     }
 
     pub(super) fn pop(&mut self, buffer: &mut [u8]) -> Option<Transmit> {
-        let (route, datagram) = self.0.pop_front()?;
+        let (route, datagram) = self.ready.pop_front()?;
         buffer[..datagram.len()].copy_from_slice(&datagram);
         Some(Transmit::from_datagram(route, datagram.len()))
     }

@@ -109,6 +109,9 @@ impl Client {
                 self.standby.requests.pop_front();
                 connection.pass_to_application(&mut core.context, request);
             }
+            if self.is_standby_silent(core, current.gateway) {
+                self.replace_standby(core, false);
+            }
             return Instant::NEVER;
         }
         // The application's own `realtime` handshakes go first.
@@ -124,6 +127,18 @@ impl Client {
         }
         self.dial_standby(now, self.list_standby_candidates(now));
         Instant::NEVER
+    }
+
+    /// Whether `gateway` stays silent beside an answering one, and no reported queue explains that. It is then
+    /// replaced without waiting for its verdict, which closes nothing unless another gateway completes a handshake.
+    fn is_standby_silent(&self, core: &Core, gateway: PeerId) -> bool {
+        let (now, links) = (core.context.now, &core.context.links);
+        links
+            .peers
+            .get(gateway)
+            .is_some_and(|peer| peer.is_suspected)
+            && !core.has_regular_link(gateway)
+            && !(links.list_peer_links(gateway)).any(|link| link.overload.was_recently_severe(now))
     }
 
     fn is_standby_useful(&self, core: &Core, is_required: bool) -> bool {
@@ -215,6 +230,9 @@ impl Client {
             }
             self.directory.avoid_node(now, current.gateway);
         }
+        // The standby's site does not serve the stream, whereas the primary's has only lost one gateway.
+        let tried_site =
+            (self.standby.gateway()).filter(|_| self.find_answering_primary(core).is_none());
         // Each gateway is tried once before any is tried again, and those that answer come first.
         gateways.sort_by_key(|id| {
             let avoidance_time = self.directory.get_avoidance_time(*id);
@@ -222,6 +240,7 @@ impl Client {
                 Some(avoidance_time).filter(|time| *time >= start),
                 self.directory.is_avoided(now, *id),
                 !core.has_regular_link(*id),
+                tried_site.is_some_and(|standby| self.directory.is_same_site(standby, *id)),
             )
         });
         self.dial_standby(now, gateways);

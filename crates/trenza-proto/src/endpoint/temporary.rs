@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Core;
 use super::client::Client;
+use crate::link::PeerId;
 use crate::{Class, ConnectionHandle, Instant};
 
 /// After a change of the primary gateway, its former standby connection stays this long, so that the
@@ -33,7 +34,7 @@ impl TemporaryConnections {
         });
     }
 
-    pub(super) fn is_spare(&self, handle: ConnectionHandle) -> bool {
+    fn is_spare(&self, handle: ConnectionHandle) -> bool {
         (self.0.iter()).any(|entry| entry.is_spare && entry.handle == handle)
     }
 
@@ -55,6 +56,28 @@ impl Client {
         self.temporary.0 = entries;
         let expiries = self.temporary.0.iter().map(|entry| entry.expiry);
         expiries.min().unwrap_or(Instant::NEVER)
+    }
+
+    /// A spare connection is the result of a search. If it names another `instance` than the older ones to
+    /// `gateway`, their streams move to it without waiting for the check that closes them.
+    pub(super) fn drain_predecessors(
+        &self,
+        core: &mut Core,
+        gateway: PeerId,
+        handle: ConnectionHandle,
+        instance: u64,
+    ) {
+        if !self.temporary.is_spare(handle) {
+            return;
+        }
+        for member in core.list_member_handles(gateway) {
+            if let Some(connection) = core.connections.modify(member)
+                && connection.is_established()
+                && (connection.registration.instance).is_some_and(|other| other != instance)
+            {
+                connection.report_draining(&mut core.context);
+            }
+        }
     }
 
     /// Returns whether the connection is still open and temporary.

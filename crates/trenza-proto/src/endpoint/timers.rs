@@ -29,6 +29,7 @@ impl Core {
         self.timers
             .next_deadline()
             .min(self.context.ack_groups.next_deadline())
+            .min(self.responses.next_deadline())
     }
 
     /// The next connection whose timer has expired. Links whose timer has are made ready.
@@ -94,6 +95,7 @@ impl Endpoint {
     /// Handles the timers that have expired.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.core.context.advance_time(now);
+        self.core.responses.handle_timeout(self.core.context.now);
         if let Role::Server(server) = &mut self.role
             && let Some(drain) = &mut server.drain
         {

@@ -100,9 +100,9 @@ impl LinkOverload {
         now < self.severe_end_time
     }
 
-    /// Whether the gateway reports a queue, or had a severe one whose next report may have been dropped.
-    pub(crate) fn explains_lateness(&self, now: Instant) -> bool {
-        !self.get_queue_delay(now).is_zero() || self.was_recently_severe(now)
+    /// The queue that the gateway reports, or its last one if a severe queue may have dropped the next report.
+    pub(crate) fn get_recent_queue_delay(&self, now: Instant) -> Duration {
+        self.queue_delay * u32::from(self.lasts_beyond(now) || self.was_recently_severe(now))
     }
 
     /// How much later than by `rtt` a packet that was sent at `sent_time` is overdue.

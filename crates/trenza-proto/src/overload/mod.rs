@@ -120,6 +120,12 @@ impl OverloadController {
         self.get_measured_delay().max(self.upstream.delay())
     }
 
+    /// How much longer a datagram waits in the feed queue than in the general one.
+    pub(crate) fn get_extra_feed_delay(&self) -> Duration {
+        let [general, feed] = self.queues.each_ref().map(QueueMeter::get_excessive_delay);
+        feed.saturating_sub(general)
+    }
+
     /// What the client of `link` has to be told.
     pub(crate) fn get_report(&self, now: Instant, link: &LinkMeter) -> Option<Report> {
         let is_due = now < self.report_end

@@ -39,10 +39,17 @@ impl Attempt {
     /// Whether a NAT has changed the link's address since the start. An answered handshake cannot follow
     /// that change (RFC 9000 section 9), so its route needs another attempt.
     pub(super) fn is_rebound(&self, core: &Core) -> bool {
-        let handshake = (core.connections.get(self.handle)).and_then(Connection::handshake);
         let epochs = (self.address_epoch).zip(find_address_epoch(core, self.gateway, self.route));
         epochs.is_some_and(|(first, current)| first != current)
-            && handshake.is_some_and(|handshake| handshake.last_progress().is_some())
+            && self.find_last_progress(core).is_some()
+    }
+
+    /// When the gateway last answered the handshake.
+    pub(super) fn find_last_progress(&self, core: &Core) -> Option<Instant> {
+        core.connections
+            .get(self.handle)?
+            .handshake()?
+            .last_progress()
     }
 
     /// Whether the link has worked since `start_time`, and its gateway has reported no overload.

@@ -179,6 +179,15 @@ impl Dials {
             .any(|dial| dial.id == id && dial.get_progress_deadline(core) > core.context.now)
     }
 
+    /// The gateways that have answered one of the dial's handshakes.
+    pub(super) fn list_answering_gateways(&self, core: &Core, id: DialId) -> Gateways {
+        let dial = self.active.iter().find(|dial| dial.id == id);
+        (dial.into_iter().flat_map(|dial| &dial.attempts))
+            .filter(|attempt| attempt.find_last_progress(core).is_some())
+            .map(|attempt| attempt.gateway)
+            .collect()
+    }
+
     /// Whether an address that may belong to a silent gateway is answering a handshake on `interface`.
     pub(super) fn has_answered_address_check(&self, core: &Core, interface: InterfaceId) -> bool {
         self.active.iter().any(|dial| {

@@ -24,6 +24,26 @@ enum Stage {
     Backup,
 }
 
+/// With fewer attempts, a search does not wait for the probe timeouts of those that have stopped advancing.
+const MAX_EAGER_ATTEMPT_COUNT: usize = 4;
+
+impl Dial {
+    /// Whether a reply to `request` after `rtt` shows that the dial's attempts should have come further.
+    fn needs_competitor(&self, core: &Core, request: EchoRequest, rtt: Duration) -> bool {
+        let (now, mut attempts) = (core.context.now, self.attempts.iter());
+        match self.purpose {
+            Purpose::Search if self.attempts.len() < MAX_EAGER_ATTEMPT_COUNT => {
+                attempts.all(|attempt| {
+                    (attempt.find_last_progress(core)).is_none_or(|time| now - time > 2 * rtt)
+                })
+            }
+            // Its first gateway is preferred, and has had less time than the one that has replied.
+            Purpose::Standby if attempts.all(|attempt| attempt.start_time > request.time) => false,
+            _ => self.get_progress_deadline(core) <= now,
+        }
+    }
+}
+
 impl Client {
     pub(super) fn order_gateways(&self, now: Instant) -> Gateways {
         self.directory.order_gateways(now, self.standby.gateway())
@@ -102,14 +122,14 @@ impl Client {
     }
 
     /// The gateway has answered `request` after `rtt`. Each dial without an answer tries that route afresh,
-    /// unless its attempt after an earlier reply is still running.
+    /// unless its attempt after an earlier reply is still running. Returns whether one does.
     pub(in crate::endpoint) fn retry_route(
         &mut self,
         core: &mut Core,
         request: EchoRequest,
         rtt: Duration,
-    ) {
-        let now = core.context.now;
+    ) -> bool {
+        let (now, mut has_dialled) = (core.context.now, false);
         let classes = self.config.interfaces[usize::from(request.route.interface.0)].classes;
         for position in 0..self.dials.active.len() {
             let dial = &mut self.dials.active[position];
@@ -127,7 +147,7 @@ impl Client {
                 dial.purpose,
                 Purpose::Application | Purpose::Search | Purpose::Standby | Purpose::Placement
             ) && dial.may_try(now, &self.directory, request.gateway)
-                && dial.get_progress_deadline(core) <= now
+                && dial.needs_competitor(core, request, rtt)
                 && !dial.attempts.iter().any(is_retry)
                 && (dial.purpose != Purpose::Application || classes.contains(dial.class))
             {
@@ -136,8 +156,10 @@ impl Client {
                     dial.deadline = dial.deadline.max(dial.next_attempt_time);
                 }
                 self.add_attempt(core, position, request.gateway, request.route, Some(rtt));
+                has_dialled = true;
             }
         }
+        has_dialled
     }
 
     /// Dials `gateway` only on `route`, on which it has replied after `rtt`.

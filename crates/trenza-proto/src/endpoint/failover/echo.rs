@@ -1,40 +1,47 @@
-//! Noticing a gateway's return while none answers.
+//! Finding a gateway that answers, by echo requests.
 //!
-//! A handshake is too large to repeat often, because a modem without coverage may queue it. An echo request
-//! has 22 bytes. Its reply proves nothing, and only starts a handshake at once, with a known RTT.
+//! Invariant: while the client lacks a route, it asks gateways in rounds and dials those that reply. A budget limits
+//! both, and every reason for doubt only delays them by a bounded time. Nothing here closes a connection.
 //!
-//! Gateways often fail together, so an interface on which the primary is overdue asks several others
-//! together with the standby. A site's loss then costs one round trip more than a handshake.
+//! A handshake is too large to try on many gateways: it costs each a signature, and a modem without coverage may
+//! queue it in front of the data. A reply proves nothing. It shows which gateway to dial, and with what RTT.
+//! See `journal/budget-for-a-new-route.md`.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
 
+use super::echo_datagram::Nonce;
+use super::get_last_activity;
+use crate::endpoint::Core;
 use crate::endpoint::client::Client;
-use crate::endpoint::{Core, Endpoint, Role};
+use crate::endpoint::directory::Gateways;
 use crate::link::{LinkHealth, MAX_FIRST_RTT, PeerId};
-use crate::{FourTuple, Instant, InterfaceId};
+use crate::rate_limit::RateLimit;
+use crate::{DialId, FourTuple, Instant, InterfaceId};
 
-/// A short header, and the start of a connection ID that QUIC-LB marks as unroutable.
-const PREFIX: &[u8; 13] = b"\x40\xfftrenza echo";
-/// Between two requests on one interface, and between two to one gateway.
+/// An interface's budget gains one request in this time, which is also the longest interval between its rounds.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(150);
+/// The least interval between rounds.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(50);
+/// In a long search, a gateway gets at most one request in this time on each interface.
 pub(super) const GATEWAY_INTERVAL: Duration = Duration::from_millis(400);
+/// A round asks this many unconnected gateways, because they often fail together.
+const MAX_ROUND_SIZE: usize = 8;
 /// Until then, the first handshakes are still being repeated.
 const START_DELAY: Duration = Duration::from_millis(800);
 /// After a loss of coverage, a connected gateway answers within this time of a reply.
-pub(super) const DIAL_DELAY: Duration = Duration::from_millis(150);
-/// The same after a sweep, which follows the probes of the connected gateways at once.
-const SWEEP_DIAL_DELAY: Duration = Duration::from_millis(100);
-/// A sweep asks this many gateways.
-const SWEEP_GATEWAY_COUNT: usize = 8;
+const DIAL_DELAY: Duration = Duration::from_millis(150);
+/// The most that a reply's own lateness delays its dial.
+const MAX_LATENESS_DELAY: Duration = Duration::from_millis(300);
 /// This many of the gateways that reply are dialled, so that one lost packet costs no timeout.
-const MAX_REPLY_COUNT: usize = 2;
+const MAX_DIAL_COUNT: usize = 2;
 /// Covers an RTT of about 10 s with two interfaces.
-const MAX_PENDING_REQUESTS: usize = 128;
+const MAX_PENDING_REQUESTS: usize = 192;
 
-pub(super) type Nonce = [u8; 8];
+/// The requests that one interface may send at once. It holds three full rounds.
+pub(in crate::endpoint) type EchoBudget = RateLimit<3600>;
 
 #[derive(Clone, Copy)]
 pub(in crate::endpoint) struct EchoRequest {
@@ -42,146 +49,154 @@ pub(in crate::endpoint) struct EchoRequest {
     pub gateway: PeerId,
     pub route: FourTuple,
     pub time: Instant,
-    is_sweep: bool,
+    /// Whether the gateway was the primary or the standby.
+    is_connected: bool,
 }
 
-/// Exists while a dial or a search waits for any gateway.
-pub(in crate::endpoint) struct EchoProber {
-    next_request_time: Instant,
+#[derive(Clone, Copy)]
+struct Reply {
+    request: EchoRequest,
+    rtt: Duration,
+}
+
+/// One interface's progress through the gateways.
+#[derive(Clone, Copy, Default)]
+struct Rounds {
+    next_time: Instant,
+    /// The number of requests to unconnected gateways so far, which selects the next one.
     request_count: usize,
+    /// When a connected gateway may next be asked, and the number of such requests so far.
+    next_connected_time: Instant,
+    connected_request_count: usize,
+}
+
+/// Exists while a dial or a search waits for a gateway, or a connected one is silent.
+#[derive(Default)]
+pub(in crate::endpoint) struct EchoProber {
+    /// Since when a dial or a class has waited.
+    wait_start: Option<Instant>,
+    /// For each interface.
+    rounds: Vec<Rounds>,
     requests: VecDeque<EchoRequest>,
-    /// The request and the time of each reply that no handshake has followed yet, from different gateways.
-    replies: Vec<(EchoRequest, Instant)>,
-    /// Of a connected gateway. It is dialled only if it replies to a later request too.
-    first_reply_time: Option<Instant>,
-    swept_interfaces: Vec<InterfaceId>,
+    /// The first reply of each gateway that no handshake has followed yet.
+    replies: Vec<Reply>,
+    /// Only replies to later requests count, since they show that those handshakes had their chance.
+    last_dial_time: Instant,
+    /// The dial to a connected gateway that may have restarted.
+    restart_dial: Option<DialId>,
 }
 
 impl Client {
     /// Returns when it is next needed.
     pub(in crate::endpoint) fn advance_echo_prober(&mut self, core: &mut Core) -> Instant {
         let now = core.context.now;
-        let has_waiting_dial = self.standby.is_demanded(now)
+        let is_demanded = self.standby.is_demanded(now);
+        let has_waiting_dial = is_demanded
             || self.dials.has_application_dials()
                 && !self.directory.list_ids().any(|id| core.is_answering(id));
+        let silent = self.list_silent_gateways(core);
         let prober = self.echo_prober.take();
-        if !has_waiting_dial && !self.search.is_needed() {
+        if !has_waiting_dial && !self.search.is_needed() && silent.is_empty() {
             return Instant::NEVER;
         }
-        let mut prober = prober.unwrap_or_else(|| EchoProber {
-            // Streams wait for a demanded standby, so a reply has to make up for a lost Initial packet.
-            next_request_time: now
-                + if self.standby.is_demanded(now) {
-                    REQUEST_INTERVAL
-                } else {
-                    START_DELAY
-                },
-            request_count: 0,
-            requests: VecDeque::new(),
-            replies: Vec::new(),
-            first_reply_time: None,
-            swept_interfaces: Vec::new(),
-        });
-        if prober.next_request_time <= now {
-            self.send_echo_requests(core, &mut prober, has_waiting_dial);
-        }
-        self.sweep_gateways(core, &mut prober);
-        let dial_time = prober
-            .replies
-            .first()
-            .map_or(Instant::NEVER, |(request, time)| match request.is_sweep {
-                true => *time + SWEEP_DIAL_DELAY,
-                false => *time + DIAL_DELAY * u32::from(self.search.is_needed()),
+        let mut prober = prober.unwrap_or_default();
+        (prober.rounds).resize_with(self.interfaces.len(), Rounds::default);
+        prober.wait_start = (has_waiting_dial || self.search.has_echo_interfaces())
+            .then(|| prober.wait_start.unwrap_or(now));
+        // Streams wait for a demanded standby, so a reply has to make up for a lost Initial packet.
+        let delay = if is_demanded {
+            REQUEST_INTERVAL
+        } else {
+            START_DELAY
+        };
+        let wait_end = prober
+            .wait_start
+            .map_or(Instant::NEVER, |time| time + delay);
+        let mut deadline = self.dial_replying_gateways(core, &mut prober);
+        for (interface, policy) in Vec::from_iter(self.list_active_interfaces()) {
+            let is_awaited =
+                !policy.backup && has_waiting_dial || self.search.is_echo_interface(interface);
+            let start_time = (self.get_first_round_time(core, interface)).min(if is_awaited {
+                wait_end
+            } else {
+                Instant::NEVER
             });
-        if dial_time > now {
-            return dial_time.min(self.echo_prober.insert(prober).next_request_time);
-        }
-        for (request, time) in std::mem::take(&mut prober.replies) {
-            // A connected gateway may still be validating a new address, or its reply has waited in a modem.
-            let is_connected = self.is_primary_or_standby(core, request.gateway);
-            if is_connected && *prober.first_reply_time.get_or_insert(time) >= request.time {
-                continue;
-            }
-            self.resume_search(now, request.gateway, request.route.interface);
-            self.retry_route(core, request, time - request.time);
-        }
-        self.echo_prober.insert(prober).next_request_time
-    }
-
-    /// Asks the best unconnected gateways once on each interface on which the primary is overdue.
-    /// A gateway's report of an overload explains that silence, and handshakes would spread the overload.
-    fn sweep_gateways(&mut self, core: &mut Core, prober: &mut EchoProber) {
-        let now = core.context.now;
-        if !self.search.has_started() {
-            return prober.swept_interfaces.clear();
-        }
-        // A client without a standby has dialled one gateway already, which usually answers.
-        if !self.standby.is_required() && !self.search.has_lasted(now, GATEWAY_INTERVAL) {
-            return;
-        }
-        for (interface, _) in Vec::from_iter(self.list_active_interfaces()) {
-            let links = core.context.links.iter().map(|(_, link)| link);
-            let mut links = links.filter(|link| link.route().interface == interface);
-            let is_overdue = links.all(|link| {
-                (Some(link.peer()) != self.directory.primary()
-                    || link.health.state() != LinkHealth::Healthy)
-                    && !link.overload.was_recently_severe(now)
-            });
-            drop(links);
-            let sweep_time = &mut self.interfaces[usize::from(interface.0)].next_sweep_time;
-            if !is_overdue || now < *sweep_time || prober.swept_interfaces.contains(&interface) {
-                continue;
-            }
-            *sweep_time = now + GATEWAY_INTERVAL;
-            tracing::debug!(interface = interface.0, "sweep");
-            prober.swept_interfaces.push(interface);
-            prober.next_request_time = prober.next_request_time.min(now + GATEWAY_INTERVAL);
-            self.probe_standby(core, interface);
-            let mut gateways = self.directory.order_gateways(now, None);
-            gateways.retain(|gateway| !self.is_primary_or_standby(core, *gateway));
-            for gateway in gateways.into_iter().take(SWEEP_GATEWAY_COUNT) {
-                self.request_echo(core, prober, gateway, interface, true);
+            deadline = deadline.min(self.advance_rounds(core, &mut prober, interface, start_time));
+            if !policy.backup {
+                deadline =
+                    deadline.min(self.ask_silent_gateway(core, &mut prober, interface, &silent));
             }
         }
+        self.echo_prober = Some(prober);
+        deadline
     }
 
-    /// An idle link to the standby's gateway is too rarely probed to show that no dial is needed.
-    fn probe_standby(&self, core: &mut Core, interface: InterfaceId) {
-        let (now, links) = (core.context.now, &mut core.context.links);
-        if let Some(link) =
-            (self.standby.gateway()).and_then(|id| links.find_on_interface(id, interface))
-        {
-            links.request_probe(link, now - REQUEST_INTERVAL);
+    /// Sends the round on `interface` that is due, if any. Returns the time of the next one.
+    fn advance_rounds(
+        &mut self,
+        core: &mut Core,
+        prober: &mut EchoProber,
+        interface: InterfaceId,
+        start_time: Instant,
+    ) -> Instant {
+        let (now, index) = (core.context.now, usize::from(interface.0));
+        let mut rounds = prober.rounds[index];
+        if start_time > now {
+            prober.rounds[index].request_count = 0;
+            return start_time;
         }
-    }
-
-    /// Asks the next gateway on each interface that a dial or the search needs. The links to a connected one
-    /// are probed anyway, so it is asked only once it may have restarted without its secret.
-    fn send_echo_requests(&self, core: &mut Core, prober: &mut EchoProber, has_waiting_dial: bool) {
-        let now = core.context.now;
+        if rounds.next_time > now {
+            return rounds.next_time;
+        }
         let mut gateways = self.directory.order_gateways(now, None);
-        gateways.sort_unstable();
-        let (mut connected, others): (Vec<_>, Vec<_>) =
-            (gateways.into_iter()).partition(|gateway| self.is_primary_or_standby(core, *gateway));
-        connected.retain(|_| self.search.includes_connected_gateways(now));
-        let count = others.len().max(1) as u32;
-        prober.next_request_time = now + REQUEST_INTERVAL.max(GATEWAY_INTERVAL / count);
-        prober.request_count += 1;
-        let targets = [others, connected]
-            .map(|ids| ids.get(prober.request_count % ids.len().max(1)).copied());
-        let interfaces = self.list_interfaces().filter(|(interface, policy)| {
-            !policy.backup && (has_waiting_dial || self.search.includes_interface(*interface))
-                || self.search.is_echo_interface(*interface)
-                || prober.swept_interfaces.contains(interface)
-        });
-        for (interface, _) in Vec::from_iter(interfaces) {
-            if self.search.has_started() {
-                self.probe_standby(core, interface);
+        gateways.retain(|gateway| !self.is_primary_or_standby(core, *gateway));
+        for count in 0..gateways.len().min(MAX_ROUND_SIZE) {
+            let budget = &mut self.interfaces[index].echo_budget;
+            if budget.is_available(now) {
+                budget.spend(now, REQUEST_INTERVAL.as_millis() as u64, 1000);
+            } else if count > 0 {
+                break;
             }
-            for gateway in targets.into_iter().flatten() {
-                self.request_echo(core, prober, gateway, interface, false);
-            }
+            let gateway = gateways[rounds.request_count % gateways.len()];
+            self.request_echo(core, prober, gateway, interface);
+            rounds.request_count += 1;
         }
+        if self.search.has_started() {
+            self.probe_standby(core, interface, now - MIN_ROUND_INTERVAL);
+        }
+        let max_interval = REQUEST_INTERVAL.max(GATEWAY_INTERVAL / gateways.len().max(1) as u32);
+        // The longer the first round has waited, the sparser is the traffic or the longer the queue.
+        let elapsed = now - self.search.get_silence_start().unwrap_or(start_time);
+        rounds.next_time = now + elapsed.clamp(MIN_ROUND_INTERVAL, max_interval);
+        prober.rounds[index] = rounds;
+        rounds.next_time
+    }
+
+    /// A gateway that has restarted without its secret sends no stateless resets, and only a new connection
+    /// reveals that. Asks one of the `silent` gateways on `interface`. Returns the time of the next request.
+    fn ask_silent_gateway(
+        &self,
+        core: &mut Core,
+        prober: &mut EchoProber,
+        interface: InterfaceId,
+        silent: &[PeerId],
+    ) -> Instant {
+        let (now, rounds) = (
+            core.context.now,
+            &mut prober.rounds[usize::from(interface.0)],
+        );
+        if silent.is_empty() {
+            return Instant::NEVER;
+        }
+        if rounds.next_connected_time > now {
+            return rounds.next_connected_time;
+        }
+        let next_time = now + GATEWAY_INTERVAL / silent.len() as u32;
+        let gateway = silent[rounds.connected_request_count % silent.len()];
+        rounds.next_connected_time = next_time;
+        rounds.connected_request_count += 1;
+        self.request_echo(core, prober, gateway, interface);
+        next_time
     }
 
     fn request_echo(
@@ -190,11 +205,11 @@ impl Client {
         prober: &mut EchoProber,
         gateway: PeerId,
         interface: InterfaceId,
-        is_sweep: bool,
     ) {
         let Some(route) = self.find_route(&core.context.links, gateway, interface) else {
             return;
         };
+        // A shared nonce would link the vehicle's addresses.
         let nonce = core.context.rng.random();
         core.send_echo_request(route, &nonce);
         if prober.requests.len() == MAX_PENDING_REQUESTS {
@@ -205,71 +220,97 @@ impl Client {
             gateway,
             route,
             time: core.context.now,
-            is_sweep,
+            is_connected: self.is_primary_or_standby(core, gateway),
         });
     }
 
-    fn handle_echo_reply(&mut self, now: Instant, route: FourTuple, nonce: &Nonce) {
-        for gateway in self.directory.list_ids() {
-            if let Some(monitor) = &mut self.gateways[gateway].monitor
-                && monitor.restart_check.handle_reply(now, route, nonce)
-            {
-                return self.request_advance();
+    /// Dials the best gateways that have replied, once the connected ones have had their time to answer.
+    /// Returns when it is next needed.
+    fn dial_replying_gateways(&mut self, core: &mut Core, prober: &mut EchoProber) -> Instant {
+        let now = core.context.now;
+        // A gateway that has been connected since its request needs no handshake.
+        let (connected, mut others): (Vec<_>, Vec<_>) = (prober.replies.drain(..))
+            .filter(|Reply { request, .. }| {
+                request.is_connected || !self.is_primary_or_standby(core, request.gateway)
+            })
+            .partition(|reply| self.is_primary_or_standby(core, reply.request.gateway));
+        let mut deadline = Instant::NEVER;
+        (prober.restart_dial).take_if(|dial| !self.dials.is_active(*dial));
+        for reply @ Reply { request, rtt } in connected {
+            let dial_time = request.time + rtt + DIAL_DELAY + compute_lateness_delay(core, reply);
+            let is_heard = (core.context.links.list_peer_links(request.gateway))
+                .any(|link| get_last_activity(link) > request.time);
+            if dial_time > now && !is_heard {
+                deadline = deadline.min(dial_time);
+                prober.replies.push(reply);
+            } else if !is_heard && prober.restart_dial.is_none() {
+                prober.restart_dial =
+                    Some(self.dial_route(core, request.gateway, request.route, rtt));
             }
         }
+        let dial_times = others
+            .iter()
+            .map(|reply| self.compute_dial_time(core, *reply));
+        let dial_time = dial_times.fold(Instant::NEVER, Instant::min);
+        if dial_time > now {
+            prober.replies.append(&mut others);
+            return deadline.min(dial_time);
+        }
+        let order: Gateways = self.directory.order_gateways(now, None);
+        others.sort_by_key(|reply| order.iter().position(|id| *id == reply.request.gateway));
+        for Reply { request, rtt } in others.into_iter().take(MAX_DIAL_COUNT) {
+            self.resume_search(now, request.gateway, request.route.interface);
+            if self.retry_route(core, request, rtt) {
+                prober.last_dial_time = now;
+            }
+        }
+        deadline
+    }
+
+    /// When `reply` of an unconnected gateway justifies a handshake.
+    fn compute_dial_time(&self, core: &Core, reply: Reply) -> Instant {
+        let Reply { request, rtt } = reply;
+        let delay = match self.search.get_silence_start() {
+            // The longer a silence has lasted, the more likely it is a loss of coverage, and the rarer are the probes.
+            Some(start) => {
+                ((request.time - start) / 4 + rtt / 8).min(DIAL_DELAY)
+                    + compute_lateness_delay(core, reply)
+                    + self.compute_validation_delay(core, request.time)
+            }
+            None => DIAL_DELAY * u32::from(self.search.is_needed()),
+        };
+        request.time + rtt + delay
+    }
+
+    pub(super) fn handle_echo_reply(&mut self, now: Instant, route: FourTuple, nonce: &Nonce) {
         let is_answered = |request: &EchoRequest| request.nonce == *nonce && request.route == route;
         if let Some(prober) = &mut self.echo_prober
             && let Some(index) = prober.requests.iter().position(is_answered)
             && let Some(request) = prober.requests.remove(index)
         {
-            let is_new = (prober.replies.iter()).all(|(other, _)| other.gateway != request.gateway);
+            let rtt = now - request.time;
+            let is_new = request.time > prober.last_dial_time
+                && (prober.replies.iter()).all(|other| other.request.gateway != request.gateway);
             // Its request has waited in a stalled modem, whose connected gateways are about to answer too.
             let is_stale = self.search.has_started()
-                && now - request.time > MAX_FIRST_RTT
+                && rtt > MAX_FIRST_RTT
                 && !self.dials.has_application_dials();
-            if is_new && !is_stale && prober.replies.len() < MAX_REPLY_COUNT {
+            if is_new && !is_stale {
                 tracing::debug!(interface = route.interface.0, %route.remote, "echo reply");
-                prober.replies.push((request, now));
+                prober.replies.push(Reply { request, rtt });
+                self.request_advance();
             }
-            self.request_advance();
         }
     }
 }
 
-impl Core {
-    pub(in crate::endpoint) fn send_echo_request(&mut self, route: FourTuple, nonce: &Nonce) {
-        self.send_echo(route, nonce, &[0]);
-    }
-
-    fn send_echo(&mut self, route: FourTuple, nonce: &Nonce, padding: &[u8]) {
-        let datagram = [PREFIX, &nonce[..], padding].concat();
-        self.responses.push(route, |buffer| {
-            buffer[..datagram.len()].copy_from_slice(&datagram);
-            datagram.len()
-        });
-    }
-}
-
-impl Endpoint {
-    /// Returns whether `datagram` is an echo request or reply. A reply lacks the request's last byte, so it
-    /// neither amplifies nor loops.
-    pub(in crate::endpoint) fn handle_echo(&mut self, route: FourTuple, datagram: &[u8]) -> bool {
-        let fields = datagram.strip_prefix(PREFIX);
-        let Some((nonce, padding)) = fields.and_then(<[u8]>::split_first_chunk) else {
-            return false;
-        };
-        let now = self.core.context.now;
-        match (&mut self.role, padding) {
-            (Role::Client(client), []) => {
-                if !self.core.accept_probe_answer(route, nonce, false) {
-                    client.handle_echo_reply(now, route, nonce);
-                }
-            }
-            (Role::Server(_), [_]) if self.core.context.load.admit_response(now) => {
-                self.core.send_echo(route, nonce, &[])
-            }
-            _ => return false,
-        }
-        true
-    }
+/// A late `reply` has waited in a queue, and the answers of the connected gateways may wait in a longer one.
+fn compute_lateness_delay(core: &Core, reply: Reply) -> Duration {
+    let links = core.context.links.iter().map(|(_, link)| link);
+    let min_rtt = links
+        .filter(|link| link.route().interface == reply.request.route.interface)
+        .filter(|link| link.health.state() != LinkHealth::Unproven)
+        .map(|link| link.rtt.min())
+        .min();
+    (reply.rtt.saturating_sub(min_rtt.unwrap_or(reply.rtt)) / 2).min(MAX_LATENESS_DELAY)
 }

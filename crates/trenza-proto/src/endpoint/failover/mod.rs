@@ -6,11 +6,12 @@
 //! no working link to its gateway serves.
 
 mod echo;
+mod echo_datagram;
 mod evidence;
 mod inflow;
-mod restart_check;
 mod search;
 mod shortfall;
+mod silence;
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -18,10 +19,9 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
-pub(super) use self::echo::{EchoProber, EchoRequest};
+pub(super) use self::echo::{EchoBudget, EchoProber, EchoRequest};
 use self::evidence::{Evidence, SLOT_DURATION};
 use self::inflow::InflowMeter;
-use self::restart_check::RestartCheck;
 pub(super) use self::search::Search;
 use self::shortfall::{Shortfall, can_carry_data};
 use super::Core;
@@ -53,7 +53,6 @@ pub(super) struct FailoverMonitor {
     /// Whether an address that may be the gateway's is answering a handshake.
     has_answered_check: bool,
     next_size_check: Instant,
-    restart_check: RestartCheck,
 }
 
 /// What one comparison of a gateway with the others has found.
@@ -129,7 +128,6 @@ impl Client {
                 inflow: Default::default(),
                 has_checked_addresses: false,
                 has_answered_check: false,
-                restart_check: RestartCheck::default(),
             });
             // An interface may have been added since the monitor's start.
             (monitor.evidence).resize_with(self.config.interfaces.len(), || None);
@@ -142,9 +140,6 @@ impl Client {
                 && !std::mem::replace(&mut monitor.has_checked_addresses, true)
             {
                 self.check_silent_gateway(core, gateway, monitor.start_time);
-            }
-            if shortfall == Shortfall::AllLinks && monitor.has_checked_addresses {
-                deadline = deadline.min(self.advance_restart_check(core, gateway, &mut monitor));
             }
             for class in Class::ALL {
                 monitor.inflow[class.index()].update_sample(

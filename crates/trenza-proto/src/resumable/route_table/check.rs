@@ -190,12 +190,13 @@ impl RouteCheck {
     }
 
     /// Examines the route of `attachment`, which carries the primary's probes. Returns whether that has
-    /// just been found to need an attachment for reports.
+    /// just been found to need an attachment for reports. The gateway of `new_route` has just completed a handshake.
     pub fn update<P>(
         &mut self,
         now: Instant,
         pipes: &mut impl Pipes<P>,
         attachment: &mut Attachment<P>,
+        new_route: Option<RouteId>,
     ) -> bool {
         let Some(route) = attachment.route else {
             return false;
@@ -206,16 +207,22 @@ impl RouteCheck {
             self.end_comparison();
         }
         let is_reported = self.is_watcher() && self.activity.is_reported_silent();
-        if now < self.check_time && !self.is_comparing() && !is_reported {
+        let has_new_route = new_route.is_some_and(|new| new != route);
+        if now < self.check_time && !self.is_comparing() && !is_reported && !has_new_route {
             return false;
         }
         self.hop = pipes.get_hop_status(&attachment.pipe);
-        let fault = self.find_fault(now, attachment);
+        // The links have carried that handshake while the route was silent, so a further wait would show nothing.
+        let is_overtaken = has_new_route
+            && (self.hop)
+                .is_some_and(|hop| hop.overdue_duration > (2 * hop.min_rtt).min(SILENCE_MARGIN));
+        let fault =
+            (is_overtaken.then_some(Fault::Silent)).or_else(|| self.find_fault(now, attachment));
         self.fault_start = fault.map(|_| self.fault_start.unwrap_or(now));
         self.check_time = self.compute_check_time(now, attachment);
         match fault {
             Some(fault) if self.compared_fault.is_some_and(|(other, _)| other == fault) => {}
-            Some(fault) if self.admit_comparison(now, route, fault) => {
+            Some(fault) if self.admit_comparison(now, route, fault, is_overtaken) => {
                 tracing::debug!(?route, ?fault, "route comparison");
                 self.compared_fault = Some((fault, now));
             }
@@ -418,8 +425,15 @@ impl RouteCheck {
     }
 
     /// Returns whether the table lets this stream compare `route` for `fault` now.
-    fn admit_comparison(&self, now: Instant, route: RouteId, fault: Fault) -> bool {
-        let is_other_overloaded = self.hop.is_some_and(|hop| hop.is_other_overloaded);
+    fn admit_comparison(
+        &self,
+        now: Instant,
+        route: RouteId,
+        fault: Fault,
+        is_overtaken: bool,
+    ) -> bool {
+        let is_other_overloaded =
+            !is_overtaken && self.hop.is_some_and(|hop| hop.is_other_overloaded);
         let delay = match fault {
             Fault::Slow if is_other_overloaded => return false,
             Fault::Slow => OVERLOAD_FAULT_DELAY,

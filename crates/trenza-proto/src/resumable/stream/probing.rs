@@ -75,9 +75,10 @@ impl<P> Stream<P> {
         }
         let late_time = self.update_lateness(now, pipes);
         let (index, mut has_changed) = (self.find_probe_attachment(), false);
+        let new_route = self.router.as_ref().and_then(|router| router.new_route);
         let check = (self.router.as_mut()).and_then(|router| router.check.as_mut());
         let has_fault = check.zip(index).is_some_and(|(check, index)| {
-            has_changed = check.update(now, pipes, &mut self.attachments[index]);
+            has_changed = check.update(now, pipes, &mut self.attachments[index], new_route);
             check.is_comparing()
         });
         let suspect =

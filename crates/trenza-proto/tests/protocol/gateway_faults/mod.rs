@@ -1,6 +1,7 @@
 //! Resumable streams over whole endpoints, while gateways fail.
 
 mod choice;
+mod new_route;
 mod peer_end;
 mod pipes;
 mod route_table;
