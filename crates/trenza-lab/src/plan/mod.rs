@@ -1,6 +1,7 @@
 //! The schedule of a run: a pure function of the scenario, its seed and the scale.
 
 mod address;
+mod capacity;
 mod flow;
 mod link;
 mod partition;
@@ -21,6 +22,7 @@ use trenza_emulator::{Trace, derive_seed};
 use trenza_proto::TransportConfig;
 
 pub use address::{find_sink_owner, get_sink_address};
+pub use capacity::CapacitySchedule;
 pub use flow::{Flow, FlowId};
 pub use link::{CellPlan, LinkPlan, LinkState};
 pub use partition::Swap;
@@ -64,7 +66,7 @@ pub struct Plan {
     pub nodes: Vec<NodePlan>,
     /// The downtimes that an operator caused, by connector index. They replace the scheduled ones.
     pub observed_connector_downtimes: BTreeMap<usize, Vec<Period>>,
-    /// Whether an operator or a `node_upgrade` may have drained nodes.
+    /// Whether an operator or a `node_upgrade` may have drained nodes, or a `node_capacity` has overloaded one.
     pub has_operator: bool,
     /// The classes whose services are behind a connector, if the shipped programs carry the flows.
     pub connector_classes: Option<Vec<FlowClass>>,
@@ -164,10 +166,12 @@ impl Plan {
             cells: BTreeMap::new(),
             window_boundaries: Vec::new(),
             flow_count: 0,
-            has_operator: scenario
-                .faults
-                .iter()
-                .any(|fault| matches!(fault.kind, FaultKind::NodeUpgrade { .. })),
+            has_operator: scenario.faults.iter().any(|fault| {
+                matches!(
+                    fault.kind,
+                    FaultKind::NodeUpgrade { .. } | FaultKind::NodeCapacity { .. }
+                )
+            }),
             connector_classes: None,
             tunnel_classes: Vec::new(),
             group_flows: scenario.vehicle_groups.iter().map(copy_flows).collect(),

@@ -177,6 +177,10 @@ fn check_real_time_support(plan: &Plan) -> Result<()> {
             || !faults.any(|fault| matches!(fault.kind, FaultKind::NodeStateChange { .. })),
         "node_state_change needs --simulate or --programs"
     );
+    anyhow::ensure!(
+        plan.connector_classes.is_some() || !plan.has_capacity_faults(),
+        "node_capacity needs --simulate or --programs"
+    );
     Ok(())
 }
 

@@ -118,6 +118,13 @@ pub enum FaultKind {
         /// The node, counted from 0.
         node_index: u16,
     },
+    /// Limits a node's CPU time, or in a simulation the packets that it reads.
+    NodeCapacity {
+        /// The node, counted from 0; by default each.
+        node_index: Option<u16>,
+        /// Relative to the node's use in the 5 s before its first such fault.
+        capacity_percent: f64,
+    },
     /// Kills a site's nodes and connectors, and restarts them at the end.
     SiteCrash {
         /// A name in `node_sites`.
@@ -247,6 +254,17 @@ impl Fault {
             }
             FaultKind::NodeUpgrade { .. } if self.duration_s.is_none() => {
                 bail!("node_upgrade needs duration_s, which is the drain timeout")
+            }
+            FaultKind::NodeCapacity {
+                node_index,
+                capacity_percent,
+            } => {
+                check_range(
+                    "node_index",
+                    *node_index,
+                    0..=scenario.backend_node_count - 1,
+                )?;
+                check_range("capacity_percent", *capacity_percent, 1.0..=10_000.0)
             }
             FaultKind::NodeCrash { node_index }
             | FaultKind::NodeUpgrade { node_index }

@@ -1,4 +1,4 @@
-//! A node's input under `node_limit`: the two sockets of a saturated worker, or a switch in front of it.
+//! A node's input under `node_limit` or `node_capacity`: the two sockets of a saturated worker, or a switch in front of it.
 //!
 //! The node learns only what sockets tell a real worker: the arrival time of each datagram that it reads,
 //! the drops before that arrival, and whether more datagrams wait.
@@ -9,8 +9,16 @@ use std::time::Duration;
 use trenza_proto::{InputQueue, InputSample};
 
 use crate::fleet::Datagram;
+use crate::plan::{CapacitySchedule, Plan};
 use crate::scenario::NodeLimit;
 use crate::time::{MILLISECOND, NEVER, SECOND, Time};
+
+/// The sockets of a node that only a `node_capacity` fault limits.
+const DEFAULT_LIMIT: NodeLimit = NodeLimit {
+    packets_per_s: 1 << 29,
+    queue_ms: 120,
+    upstream: false,
+};
 
 struct Input {
     datagram: Datagram,
@@ -22,6 +30,10 @@ struct Input {
 #[derive(Default)]
 pub struct Bottleneck {
     service_time: Time,
+    /// `service_time` without a `node_capacity` fault.
+    default_service_time: Time,
+    capacity: CapacitySchedule,
+    input_count: u64,
     max_delay: Time,
     is_upstream: bool,
     busy_until: Time,
@@ -35,10 +47,14 @@ pub struct Bottleneck {
 }
 
 impl Bottleneck {
-    /// Without `limit` it delays nothing.
-    pub fn new(limit: Option<NodeLimit>) -> Self {
+    /// The input of the node at `index`. Without a limit in `plan`, it delays nothing.
+    pub fn new(plan: &Plan, index: usize) -> Self {
+        let limit =
+            (plan.scenario.node_limit).or(plan.has_capacity_faults().then_some(DEFAULT_LIMIT));
         limit.map_or_else(Self::default, |limit| Self {
             service_time: SECOND / Time::from(limit.packets_per_s),
+            default_service_time: SECOND / Time::from(limit.packets_per_s),
+            capacity: plan.plan_capacity(index),
             max_delay: Time::from(limit.queue_ms) * MILLISECOND,
             is_upstream: limit.upstream,
             ..Self::default()
@@ -53,6 +69,11 @@ impl Bottleneck {
     /// Adds `datagram` to `queue`, unless that is full.
     pub fn enqueue_input(&mut self, now: Time, queue: InputQueue, datagram: Datagram) {
         self.serve_queues(now);
+        self.input_count += 1;
+        let rate = self.capacity.update_limit(now, self.input_count);
+        self.service_time = rate.map_or(self.default_service_time, |rate| {
+            (SECOND / (rate as Time).max(1)).max(1)
+        });
         self.busy_until = self.busy_until.max(now);
         let queue = match self.has_socket_queues() {
             true => queue,

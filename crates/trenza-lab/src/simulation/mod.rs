@@ -59,7 +59,8 @@ pub fn simulate_with_lookahead(plan: &Plan, max_lookahead: Time) -> Result<Recor
         addresses: (0..plan.nodes.len()).map(get_address).collect(),
         authority: &authority,
     };
-    let shard_count = match plan.cells.is_empty() && plan.scenario.node_limit.is_none() {
+    let has_node_limit = plan.scenario.node_limit.is_some() || plan.has_capacity_faults();
+    let shard_count = match plan.cells.is_empty() && !has_node_limit {
         true => (plan.vehicles.len() / MIN_SHARD_VEHICLE_COUNT).clamp(1, MAX_SHARD_COUNT),
         false => 1,
     };

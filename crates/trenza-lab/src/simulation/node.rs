@@ -69,7 +69,7 @@ impl Node {
             is_paused: false,
             uplink_partitions: plan.list_partitions(index, BlockedDirection::Uplink),
             downlink_partitions: plan.list_partitions(index, BlockedDirection::Downlink),
-            bottleneck: Bottleneck::new(plan.scenario.node_limit),
+            bottleneck: Bottleneck::new(plan, index),
             timeout: 0,
         }
     }

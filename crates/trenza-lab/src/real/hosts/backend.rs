@@ -13,7 +13,7 @@ use super::{RunDirectory, Settings};
 use crate::plan::{NodePlan, Plan};
 use crate::real::clock::Clock;
 use crate::real::programs::{
-    Application, BackendProgram, ConnectorHost, GatewayOptions, ServiceHost, Services,
+    Application, BackendProgram, ConnectorHost, CpuLimit, GatewayOptions, ServiceHost, Services,
     StoreConsumer, relay_other_sites,
 };
 use crate::real::system::{abort_on_panic, raise_file_limit};
@@ -126,6 +126,8 @@ pub fn run_gateway(arguments: NodeArguments, settings: Settings, plan: Plan) -> 
         initial_program: settings.programs.upgrade_from,
         transitions: own_faults.list_transitions().into(),
         upgrade_times: upgrade_times.filter(|time| *time >= now).collect(),
+        cpu_limit: (application.plan.has_capacity_faults())
+            .then(|| CpuLimit::new(application.plan.plan_capacity(index))),
         drain_timeout_s: drain_timeouts_s.min().or(Some(arguments.drain_timeout_s)),
         events_path,
     }
@@ -170,6 +172,7 @@ pub fn run_connector(arguments: ConnectorArguments) -> Result<()> {
         initial_program: None,
         transitions: own_faults.list_transitions().into(),
         upgrade_times: [].into(),
+        cpu_limit: None,
         drain_timeout_s: None,
         events_path,
     }

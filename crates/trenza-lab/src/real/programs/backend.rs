@@ -15,6 +15,7 @@ use trenza_testbed::Node;
 
 use super::application::Application;
 use super::config::format_path;
+use super::cpu_limit::CpuLimit;
 use super::services::Services;
 use super::tunnel::ConnectorHost;
 use crate::namespace::{Namespace, run_in};
@@ -42,6 +43,8 @@ pub struct BackendProgram {
     pub transitions: VecDeque<(Time, NodeTransition)>,
     /// When to send SIGTERM. The program is started again as soon as it has exited.
     pub upgrade_times: VecDeque<Time>,
+    /// `None` without a `node_capacity` fault.
+    pub cpu_limit: Option<CpuLimit>,
     /// A gateway's `drain_timeout_s`.
     pub drain_timeout_s: Option<u32>,
     /// The state directory of a process that starts at a given time.
@@ -75,7 +78,7 @@ impl BackendProgram {
         }
         let (mut earlier, mut drain_start) = (Totals::default(), None);
         let (initial_machine_s, mut time_s) = (read_machine_time()?, clock.now().div_ceil(SECOND));
-        let mut latest = earlier;
+        let (mut latest, mut is_paused) = (earlier, false);
         while time_s * SECOND <= end {
             let now = clock.now();
             let is_stopping = is_terminated.load(Ordering::Relaxed);
@@ -99,6 +102,11 @@ impl BackendProgram {
                 }
                 _ => {}
             }
+            is_paused = transition.map_or(is_paused, |each| each == NodeTransition::Pause);
+            let limit_time = match (&mut self.cpu_limit, &self.node.process) {
+                (Some(limit), Some(process)) if !is_paused => limit.enforce_limit(now, process)?,
+                _ => NEVER,
+            };
             let is_upgrade = self
                 .upgrade_times
                 .pop_front_if(|time| *time < now)
@@ -133,6 +141,7 @@ impl BackendProgram {
             clock.sleep_until(
                 (now + POLL_INTERVAL)
                     .min(next_transition)
+                    .min(limit_time)
                     .min(time_s * SECOND + 1),
             );
         }

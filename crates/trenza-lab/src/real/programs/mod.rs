@@ -4,6 +4,7 @@
 mod application;
 mod backend;
 mod config;
+mod cpu_limit;
 mod links;
 mod services;
 mod shard;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 pub(super) use self::application::Application;
 pub(super) use self::backend::BackendProgram;
 pub(super) use self::config::{GatewayOptions, Installation};
+pub(super) use self::cpu_limit::CpuLimit;
 pub(super) use self::services::{ServiceHost, Services, count_connectors};
 pub(super) use self::shard::Shard;
 pub(super) use self::site_network::relay_other_sites;
