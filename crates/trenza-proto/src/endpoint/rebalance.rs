@@ -8,6 +8,7 @@
 //! application to replace each movable connection.
 
 mod separation;
+mod shedding;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use self::separation::SharedSite;
+use self::shedding::Shedding;
 use super::client::Client;
 use super::dial::{Purpose, Targets};
 use super::directory::Gateways;
@@ -55,6 +57,7 @@ pub(super) struct Rebalancing {
     /// A connection to a better gateway in the primary's site, until the decision.
     trial: Option<(ConnectionHandle, PeerId)>,
     shared_site: Option<SharedSite>,
+    shedding: Shedding,
     /// Until then, the application may still ask for the standby that has replaced the one it holds.
     handover_end: Option<Instant>,
     /// Until then, the primary and the standby reach different peers, and streams may depend on either.
@@ -108,15 +111,22 @@ impl Client {
         let primary = self.directory.primary();
         let deadline = match primary.filter(|primary| core.has_established_member(*primary)) {
             Some(primary) => {
-                (self.advance_separation(core, primary)).min(self.advance_phase(core, primary))
+                let deadline = self.advance_shedding(core, primary);
+                let primary = self.directory.primary().unwrap_or(primary);
+                deadline
+                    .min(self.advance_separation(core, primary))
+                    .min(self.advance_phase(core, primary))
             }
             None => {
+                self.reset_shedding(core);
                 self.rebalancing.phase = Phase::Idle;
                 Instant::NEVER
             }
         };
-        if !self.rebalancing.phase.has_candidate() {
-            self.end_trial(core);
+        if !self.rebalancing.phase.has_candidate()
+            && let Some((handle, gateway)) = self.rebalancing.trial.take()
+        {
+            self.release_trial_connection(core, handle, gateway);
         }
         let handover_end = &mut self.rebalancing.handover_end;
         handover_end.take_if(|end| *end <= core.context.now);
@@ -153,12 +163,17 @@ impl Client {
     }
 
     fn may_promote(&self, core: &Core, primary: PeerId, gateway: PeerId) -> bool {
-        self.directory.get_rank(gateway) < self.directory.get_rank(primary)
-            && self.rebalancing.claim_end <= core.context.now
+        self.directory.get_placement_rank(gateway) < self.directory.get_placement_rank(primary)
+            && has_headroom(core, gateway)
+            && self.can_promote(core, primary, gateway)
+    }
+
+    /// The conditions that depend on neither rank nor load.
+    fn can_promote(&self, core: &Core, primary: PeerId, gateway: PeerId) -> bool {
+        self.rebalancing.claim_end <= core.context.now
             && !self.directory.is_avoided(core.context.now, gateway)
             && core.has_regular_link(gateway)
             && self.can_replace_gateway(core, primary, gateway)
-            && has_headroom(core, gateway)
             && has_movable_connections(core)
     }
 
@@ -176,13 +191,18 @@ impl Client {
         handle: ConnectionHandle,
         gateway: PeerId,
     ) {
+        if self.take_trial_connection(core, handle, gateway) {
+            return;
+        }
         if core.context.now < self.rebalancing.claim_end {
             return self.temporary.add_notification(core.context.now, handle);
         }
         self.rebalancing.start_handover(core.context.now);
         let directory = &self.directory;
         let is_in_site = |other: &PeerId| directory.is_same_site(*other, gateway);
-        let is_worse = |other: PeerId| directory.get_rank(gateway) < directory.get_rank(other);
+        let is_worse = |other: PeerId| {
+            directory.get_placement_rank(gateway) < directory.get_placement_rank(other)
+        };
         let Some(primary) = directory.primary().filter(is_in_site) else {
             return self.install_standby(core, handle, gateway);
         };
@@ -205,9 +225,13 @@ impl Client {
     }
 
     /// The trial connection to a promoted gateway serves the first `realtime` dial.
-    fn end_trial(&mut self, core: &mut Core) {
-        if let Some((handle, gateway)) = self.rebalancing.trial.take()
-            && let Some(connection) = core.connections.modify(handle)
+    fn release_trial_connection(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) {
+        if let Some(connection) = core.connections.modify(handle)
             && connection.is_established()
         {
             if self.directory.primary() == Some(gateway) {
@@ -223,13 +247,13 @@ impl Client {
     fn would_end_separation(&self, primary: PeerId, gateway: PeerId) -> bool {
         let directory = &self.directory;
         directory.is_same_site(primary, gateway)
-            && directory.get_rank(primary) < directory.get_rank(gateway)
+            && directory.get_placement_rank(primary) < directory.get_placement_rank(gateway)
             && (self.standby.gateway()).is_some_and(|id| !directory.is_same_site(primary, id))
     }
 
     /// Whether no other node would be a better primary or standby.
     fn is_balanced(&self, primary: PeerId) -> bool {
-        let get_rank = |gateway| self.directory.get_rank(gateway);
+        let get_rank = |gateway| self.directory.get_placement_rank(gateway);
         let limit = get_rank(primary).max(get_rank(self.standby.gateway().unwrap_or(primary)));
         self.directory.list_ids().all(|gateway| {
             self.directory.is_primary_node(gateway)
@@ -250,7 +274,7 @@ impl Client {
         let directory = &self.directory;
         let mut gateways = directory.order_gateways(core.context.now, None);
         gateways.retain(|gateway| {
-            directory.get_rank(*gateway) < directory.get_rank(reference)
+            directory.get_placement_rank(*gateway) < directory.get_placement_rank(reference)
                 && !directory.is_primary_node(*gateway)
                 && standby.is_none_or(|standby| !directory.is_same_node(standby, *gateway))
                 && !self.would_end_separation(primary, *gateway)
@@ -264,6 +288,9 @@ impl Client {
     pub(super) fn change_primary(&mut self, core: &mut Core, gateway: PeerId) {
         let previous = self.directory.primary();
         self.directory.set_primary(core.context.now, gateway);
+        if let Some(previous) = previous.filter(|previous| *previous != gateway) {
+            self.record_departure(core, previous, gateway);
+        }
         self.dials.retry_now();
         for gateway in previous.into_iter().chain([gateway]) {
             self.assign_probe_roles(core, gateway);
@@ -295,7 +322,8 @@ impl Client {
         };
         let registration = &mut connection.registration;
         let is_listed = self.directory.find_entry_index(gateway).is_some();
-        let is_misplaced = self.directory.get_rank(primary) < self.directory.get_rank(gateway)
+        let is_misplaced = self.directory.get_placement_rank(primary)
+            < self.directory.get_placement_rank(gateway)
             && !(is_listed && (registration.avoids_gateways || is_served_only_here));
         registration.should_move =
             !registration.is_standby && (is_misplaced || registration.is_outdated);

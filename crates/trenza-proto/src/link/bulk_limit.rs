@@ -90,6 +90,28 @@ impl Link {
         self.congestion.bytes_in_flight() >= limit.max(MIN_FLIGHT_LIMIT)
     }
 
+    /// Client: whether uploads wait for the gateway's limit, or they, video or a feed meet its queue.
+    pub(crate) fn is_throttled(&self, now: Instant) -> bool {
+        let carries_class = |class| self.queue.carries_class(now, class);
+        now < self.bulk_limit.wait_end + Duration::from_millis(BURST_MS)
+            || !self.overload.get_queue_delay(now).is_zero()
+                && [Class::Realtime, Class::Video, Class::Bulk]
+                    .into_iter()
+                    .any(carries_class)
+    }
+
+    /// Client: the share of `rate`, in bytes per second, that the gateway's report withholds. A queue
+    /// counts as all of it.
+    pub(crate) fn compute_throttle(&self, now: Instant, rate: u64) -> f32 {
+        if !self.overload.has_report_beyond(now) {
+            0.0
+        } else if self.overload.get_queue_delay(now).is_zero() {
+            rate.saturating_sub(self.bulk_limit.rate) as f32 / rate.max(1) as f32
+        } else {
+            1.0
+        }
+    }
+
     /// Since when data has been waiting for the link itself, and not for the limit.
     pub(crate) fn get_saturation_start(&self) -> Instant {
         self.busy_since.max(self.bulk_limit.wait_end)

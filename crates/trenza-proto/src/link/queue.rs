@@ -143,7 +143,11 @@ impl SendQueue {
 
     /// Whether `realtime` data waits, or was sent within the last seconds.
     pub(crate) fn carries_realtime(&self, now: Instant) -> bool {
-        let queue = &self.classes[Class::Realtime.index()];
+        self.carries_class(now, Class::Realtime)
+    }
+
+    pub(crate) fn carries_class(&self, now: Instant, class: Class) -> bool {
+        let queue = &self.classes[class.index()];
         !queue.waiters.is_empty() || queue.recent_bytes * self.compute_decay(now) >= 1.0
     }
 

@@ -12,6 +12,7 @@ mod live_connections;
 mod misbehavior;
 mod mtu;
 mod network;
+mod overloaded_gateway;
 mod panics;
 mod paths;
 mod queues;

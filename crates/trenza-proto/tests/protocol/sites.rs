@@ -12,10 +12,10 @@ use crate::network::{Network, Setup, build_link, milliseconds};
 use crate::standby::build_cluster;
 
 /// An application that keeps one movable connection and the standby connection.
-struct Vehicle {
-    network: Network,
+pub struct Vehicle {
+    pub network: Network,
     /// The primary and the standby.
-    connections: [Option<ConnectionHandle>; 2],
+    pub connections: [Option<ConnectionHandle>; 2],
     dials: [Option<DialId>; 2],
     is_draining: [bool; 2],
 }
@@ -27,8 +27,12 @@ impl Vehicle {
         for (config, site) in setup.servers.iter_mut().zip(sites.chars()) {
             config.site = (site != '-').then(|| site.to_string().parse().unwrap());
         }
+        Self::new(setup.start())
+    }
+
+    pub fn new(network: Network) -> Self {
         Self {
-            network: setup.start(),
+            network,
             connections: [None; 2],
             dials: [None; 2],
             is_draining: [false; 2],
@@ -42,7 +46,7 @@ impl Vehicle {
         (self.connections, self.dials) = Default::default();
     }
 
-    fn run_step(&mut self) {
+    pub fn run_step(&mut self) {
         self.network.run_for(milliseconds(50));
         let (now, client) = (self.network.instant(), &mut self.network.client);
         for event in self.network.client_events.drain(..) {
@@ -81,7 +85,7 @@ impl Vehicle {
     }
 
     /// The nodes of the primary and the standby.
-    fn find_nodes(&mut self) -> Option<[usize; 2]> {
+    pub fn find_nodes(&mut self) -> Option<[usize; 2]> {
         let [primary, standby] = self.connections.map(|handle| {
             let connection = self.network.borrow_client(handle?);
             connection.gateway_index()
@@ -106,16 +110,16 @@ impl Vehicle {
         assert_eq!(self.find_nodes(), Some(expected), "{placements:?}");
     }
 
-    fn crash_nodes(&mut self, nodes: &[usize]) {
+    pub fn crash_nodes(&mut self, nodes: &[usize]) {
         (nodes.iter()).for_each(|node| self.network.nodes[*node].workers.clear());
     }
 
-    fn count_handshakes(&self) -> Vec<u64> {
+    pub fn count_handshakes(&self) -> Vec<u64> {
         let workers = self.network.nodes.iter().map(|node| node.workers.iter());
         Vec::from_iter(workers.map(|each| each.map(|worker| worker.stats().handshakes).sum()))
     }
 
-    fn count_open_connections(&mut self, node: usize) -> usize {
+    pub fn count_open_connections(&mut self, node: usize) -> usize {
         let (now, mut count) = (self.network.instant(), 0);
         for worker in &mut self.network.nodes[node].workers {
             for handle in Vec::from_iter(worker.connection_handles()) {

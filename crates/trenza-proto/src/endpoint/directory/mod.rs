@@ -66,6 +66,13 @@ pub(super) struct CurrentAddress {
     pub(super) failure_time: Option<Instant>,
 }
 
+/// For placement, `substitute` ranks just before `overloaded`.
+#[derive(Clone, Copy)]
+struct Substitution {
+    overloaded: PeerId,
+    substitute: PeerId,
+}
+
 #[derive(Default)]
 pub(super) struct Directory {
     /// The addresses of each configured gateway, best first.
@@ -74,6 +81,7 @@ pub(super) struct Directory {
     candidates: Vec<Candidate>,
     /// Where new connections go, and since when. Staying there lets them share links.
     primary: Option<(PeerId, Instant)>,
+    substitution: Option<Substitution>,
     node_count: u32,
     pub(super) history: History,
 }
@@ -124,6 +132,9 @@ impl Directory {
             self.candidates[gateway].rank =
                 listing.map(|(_, rank)| *rank).or(rank.filter(is_retained));
         }
+        let is_listed = |gateway: PeerId| self.candidates[gateway].rank.is_some();
+        (self.substitution)
+            .take_if(|each| !is_listed(each.overloaded) || !is_listed(each.substitute));
         let mut added = Gateways::new();
         for (address, rank) in listed {
             if self.find_candidate(address).is_some() {
@@ -260,6 +271,11 @@ impl Directory {
         (self.get_site(left)).is_some_and(|site| self.get_site(right) == Some(site))
     }
 
+    /// Whether both are known to be in different sites.
+    pub(super) fn is_other_site(&self, left: PeerId, right: PeerId) -> bool {
+        (self.get_site(left).zip(self.get_site(right))).is_some_and(|(left, right)| left != right)
+    }
+
     /// The candidates that may be in another site than `gateway`, in the order of a dial.
     pub(super) fn list_outside_site(&self, now: Instant, gateway: PeerId) -> Gateways {
         let mut gateways = self.order_gateways(now, None);
@@ -298,6 +314,32 @@ impl Directory {
     pub(super) fn get_rank(&self, gateway: PeerId) -> Rank {
         let ranks = self.list_aliases(gateway).filter_map(|alias| alias.rank);
         ranks.min().unwrap_or(UNLISTED_RANK)
+    }
+
+    /// The order in which gateways should be the primary and the standby.
+    pub(super) fn get_placement_rank(&self, gateway: PeerId) -> (Rank, bool) {
+        let own = (self.get_rank(gateway), true);
+        let substitution =
+            (self.substitution).filter(|each| self.is_same_node(each.substitute, gateway));
+        substitution.map_or(own, |each| own.min((self.get_rank(each.overloaded), false)))
+    }
+
+    /// Ranks `substitute` before `overloaded`, and before the gateway for which that substitutes, until
+    /// the first of those restarts. Returns false if `substitute` is there already.
+    pub(super) fn start_substitution(&mut self, overloaded: PeerId, substitute: PeerId) -> bool {
+        let earlier =
+            (self.substitution).filter(|each| self.is_same_node(each.substitute, overloaded));
+        let overloaded = earlier.map_or(overloaded, |each| each.overloaded);
+        let is_needed = self.get_rank(overloaded) < self.get_rank(substitute);
+        self.substitution = is_needed.then_some(Substitution {
+            overloaded,
+            substitute,
+        });
+        is_needed
+    }
+
+    pub(super) fn end_substitution(&mut self) {
+        self.substitution = None;
     }
 
     /// `None` if no configured gateway has an address of the node.
@@ -433,6 +475,7 @@ impl Directory {
         if self.get_instance(gateway) == Some(instance) {
             return;
         }
+        (self.substitution).take_if(|each| each.overloaded == gateway);
         let alias = self
             .list_ids()
             .find(|other| self.get_instance(*other) == Some(instance));
