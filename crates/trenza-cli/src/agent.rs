@@ -5,6 +5,7 @@ mod failover;
 mod forward;
 mod links;
 mod listener;
+mod overload;
 mod rate;
 mod reload;
 mod report;

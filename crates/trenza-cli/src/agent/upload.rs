@@ -23,9 +23,10 @@ use trenza_wire::protocol::{MAX_MESSAGE_LENGTH, Request, Stream, read_message, w
 use trenza_wire::status::UploadStatus;
 use trenza_wire::upload::{FailureKind, Manifest, Reply};
 
-use self::moves::{Departure, PendingMoves};
+use self::moves::{Departure, PendingMoves, Progress};
 use self::rounds::RetryRounds;
 use super::dialer::{Dialer, Lease};
+use super::overload::wait_for_overload;
 
 /// The agent's memory for one upload, which a gateway's window would let grow to 16 MiB. It carries
 /// 168 Mbit/s at an RTT of 100 ms (journal/agent-memory-with-a-large-spool.md).
@@ -128,7 +129,7 @@ impl UploadRelay {
         let mut departure = self.moves.take_departure(&hash);
         let permit = run_while_connected(client, budget.acquire_many(cost)).await??;
         let mut lease = run_while_connected(client, dialer.acquire()).await??;
-        let target = (&lease, &mut departure, true);
+        let target = (&lease, &mut departure, false);
         let mut result = (self.relay_until_move(dialer, target, manifest.clone(), client)).await;
         if let Some(departure) = departure
             && result
@@ -137,7 +138,7 @@ impl UploadRelay {
         {
             lease = departure.lease;
             result =
-                (self.relay_until_move(dialer, (&lease, &mut None, false), manifest, client)).await;
+                (self.relay_until_move(dialer, (&lease, &mut None, true), manifest, client)).await;
         }
         let ((mut reply, sent_length), id) = (result?, lease.connection.id());
         match &mut reply {
@@ -164,29 +165,57 @@ impl UploadRelay {
         Ok(reply)
     }
 
-    /// Like [`relay_on`], but ends once the upload should leave the gateway. That is only at an eviction
-    /// unless it `may_move`.
+    /// Like [`relay_on`], but ends once the upload should leave the gateway. One that `has_returned` from
+    /// another store leaves only at an eviction, or to start again.
     async fn relay_until_move(
         &self,
         dialer: &Dialer,
-        (lease, departure, may_move): (&Lease, &mut Option<Departure>, bool),
+        (lease, departure, has_returned): (&Lease, &mut Option<Departure>, bool),
         manifest: Manifest,
         client: &mut UnixStream,
     ) -> Result<(Reply, u64)> {
-        let (hash, (saved_bytes, mut saved_parts)) = (manifest.sha256, watch::channel(0));
-        // A file of one part ends where it is. Another saves a part first, so that no series of moves starves it.
+        let (hash, size, connection) = (manifest.sha256, manifest.size, &lease.connection);
+        let (reports, mut receiver) = watch::channel(None);
+        let get_saved_bytes = || reports.borrow().unwrap_or(0);
+        // Its output is whether the file may start again. One of a single part has no reports, and stays.
         let wait_for_move = async {
-            let _ = saved_parts.changed().await;
-            dialer.report_success(lease.connection.id());
-            dialer.wait_for_better_gateway(lease).await;
+            drop(receiver.wait_for(Option::is_some).await);
+            let start_offset = *receiver.borrow();
+            // It saves a part first, so that no series of moves starves it.
+            let wait_for_better_gateway = async {
+                drop(receiver.wait_for(|each| *each > start_offset).await);
+                dialer.report_success(connection.id());
+                dialer.wait_for_better_gateway(lease).await;
+                if has_returned {
+                    std::future::pending().await
+                }
+            };
+            let measure = || Progress::measure(connection, get_saved_bytes());
+            let decide = |duration, start: &Progress| {
+                let may_restart = !self.moves.has_restarted(&hash)
+                    && measure().justifies_restart(start, duration);
+                (may_restart || !has_returned).then_some(may_restart)
+            };
+            let may_restart = tokio::select! {
+                () = wait_for_better_gateway => false,
+                may_restart = wait_for_overload(dialer, connection, measure, decide) => may_restart,
+            };
+            // Only the receipt is missing.
+            if get_saved_bytes() == size {
+                std::future::pending().await
+            }
+            may_restart
         };
         tokio::select! {
-            result = relay_on(lease, manifest, client, departure, &saved_bytes) => result,
+            result = relay_on(lease, manifest, client, departure, &reports) => result,
             // Resuming on the next node lets a draining one exit.
             () = dialer.wait_for_eviction(lease) => bail!("moving to another gateway"),
-            () = wait_for_move, if may_move => {
-                let (lease, saved_bytes) = (lease.clone(), *saved_bytes.borrow());
-                self.moves.record_departure(hash, Departure { lease, saved_bytes });
+            may_restart = wait_for_move => {
+                let (lease, saved_bytes) = (lease.clone(), get_saved_bytes());
+                match may_restart {
+                    true => self.moves.record_restart(hash),
+                    false => self.moves.record_departure(hash, Departure { lease, saved_bytes }),
+                }
                 bail!("moving to a better gateway")
             }
         }
@@ -232,14 +261,14 @@ async fn copy_content(
 }
 
 /// Returns the final reply, and how many bytes the gateway had acknowledged by then. `saved_bytes` gets the
-/// gateway's total after each part. Fails with [`MissingParts`], before it uses `client`, if the upload
+/// gateway's total at the start and after each part. Fails with [`MissingParts`], before it uses `client`, if the upload
 /// would resume before the parts of `departure`, which it otherwise drops.
 async fn relay_on(
     lease: &Lease,
     manifest: Manifest,
     client: &mut UnixStream,
     departure: &mut Option<Departure>,
-    saved_bytes: &watch::Sender<u64>,
+    saved_bytes: &watch::Sender<Option<u64>>,
 ) -> Result<(Reply, u64)> {
     let start_offset = (!manifest.has_several_parts()).then_some(0);
     let size = manifest.size;
@@ -311,9 +340,7 @@ async fn relay_on(
                     departure.take_if(|each| offset >= each.saved_bytes);
                     ensure!(departure.is_none(), MissingParts);
                     progress.write_saved(offset).await?;
-                    if progress.start_offset < Some(offset) {
-                        saved_bytes.send_replace(offset);
-                    }
+                    saved_bytes.send_replace(Some(offset));
                 }
                 reply => return anyhow::Ok(reply),
             }

@@ -2,6 +2,7 @@
 //! neither delays nor drops the other's datagrams.
 
 mod flow_table;
+mod moves;
 
 use std::future::ready;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use trenza_wire::protocol::{
 use trenza_wire::status::SessionState;
 
 use self::flow_table::{FlowTable, MAX_FLOW_COUNT, NewFlow, TICK_INTERVAL};
+use self::moves::Mobility;
 use super::Forward;
 use super::feed::FeedFlow;
 use super::resumable::SHUTDOWN_REASON;
@@ -44,6 +46,7 @@ struct FlowState {
     backlog: Backlog,
     reply_count: u64,
     source: Peer,
+    mobility: Mobility,
 }
 
 impl Forward {
@@ -68,11 +71,13 @@ impl Forward {
                 continue;
             };
             self.record_datagram();
+            let mobility = Mobility::new(&payload);
             let start_flow = |flow| {
                 let socket = Arc::clone(&socket);
                 let flow_id = NEXT_FLOW_ID.fetch_add(1, Relaxed);
-                (self.dialer)
-                    .spawn_task(Arc::clone(&self).serve_flow(flow_id, socket, source, flow));
+                (self.dialer).spawn_task(
+                    Arc::clone(&self).serve_flow(flow_id, socket, source, mobility, flow),
+                );
             };
             match flows.find_queue(source, start_flow) {
                 Some(queue) => budget.enqueue(self.config.class, queue, payload, &self.counters),
@@ -98,6 +103,7 @@ impl Forward {
         flow_id: u64,
         socket: Arc<DatagramSocket>,
         source: Peer,
+        mobility: Mobility,
         NewFlow {
             queue,
             is_active,
@@ -121,6 +127,7 @@ impl Forward {
             backlog: Backlog::new(queue, flow.request),
             reply_count: 0,
             source,
+            mobility,
         };
         let close_timeout = state.backlog.get_max_age() + CLOSE_TIMEOUT;
         let mut close_expiry = std::pin::pin!(async {
@@ -173,8 +180,13 @@ impl Forward {
         let lease = self.dialer.acquire().await?;
         let (connection, stop) = (&lease.connection, CancellationToken::new());
         let timeout = state.backlog.get_max_age();
+        state.mobility.record_connection(connection);
+        let mobility = state.mobility;
         let stop_when_evicted = async {
-            self.dialer.wait_for_eviction(&lease).await;
+            tokio::select! {
+                () = self.dialer.wait_for_eviction(&lease) => {}
+                () = self.wait_for_move(connection, mobility) => {}
+            }
             stop.cancel();
             sleep(timeout).await;
         };

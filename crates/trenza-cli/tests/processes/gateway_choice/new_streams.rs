@@ -1,5 +1,6 @@
 //! Open streams keep their gateway, and have no effect on where new ones start.
 
+use std::cell::Cell;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,8 @@ use super::set_gateways;
 use crate::operations::*;
 use crate::udp_forwarding::{add_udp_forward, bind_socket, receive_datagram};
 use crate::uploads::find_upload_gateway;
+
+const RTP_HEADER: [u8; 12] = [0x80, 96, 0, 1, 0, 0, 0, 0, 1, 2, 3, 4];
 
 /// Opens connections to `service`, which stay open, until one uses another gateway or connector than the
 /// first. `get_node` gives the process whose descriptors they use up.
@@ -177,4 +180,80 @@ fn uploads_and_new_connections_return_to_a_restarted_gateway_once() {
     for Connection { client, server, .. } in &open {
         assert_delivery(client, server);
     }
+}
+
+#[test]
+fn video_that_a_drain_has_moved_follows_to_a_better_gateway_unless_it_has_replies_or_is_rtp() {
+    let mut testbed = create_clean_testbed(3, 1, 8);
+    let flows = [0, 1, 2].map(|offset| {
+        let [forward, service] = add_udp_forward(&mut testbed, offset, Some(10_000));
+        let client = bind_socket((testbed.ip(), 0).into());
+        client.connect(forward).unwrap();
+        (client, bind_socket(service))
+    });
+    let addresses = [0, 1, 2].map(|index| testbed.network.relay.routes()[index].listen);
+    set_gateways(&mut testbed, [addresses[0]]);
+    testbed.start().unwrap();
+    let sequence_number = Cell::new(0u32);
+    let find_sources = || {
+        let payload = sequence_number
+            .replace(sequence_number.get() + 1)
+            .to_be_bytes();
+        flows.each_ref().map(|(client, service)| {
+            client.send(&payload).unwrap();
+            let (received, source) = receive_datagram(service);
+            assert_eq!(received, payload);
+            source
+        })
+    };
+    flows[2].0.send(&RTP_HEADER).unwrap();
+    receive_datagram(&flows[2].1);
+    let initial = find_sources();
+    flows[1].1.send_to(b"reply", initial[1]).unwrap();
+    receive_datagram(&flows[1].0);
+    set_gateways(&mut testbed, [addresses[1]]);
+    testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    testbed.gateways[0].send_signal(Signal::TERM).unwrap();
+    assert_complete_drain(&mut testbed.gateways[0]);
+    let before = find_sources();
+    set_gateways(&mut testbed, [addresses[2]]);
+    testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    wait_until("the one-way flow's move", || find_sources()[0] != before[0]);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_eq!(find_sources()[1..], before[1..]);
+}
+
+#[test]
+fn video_and_an_upload_leave_a_former_gateway_with_its_own_store_once_it_is_overloaded() {
+    // A worker with fewer vehicles reports no overload.
+    let mut testbed = create_clean_testbed(2, 12, 8);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, Some(10_000));
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    (testbed.gateways[0].merge_config(toml! { workers = 1 })).unwrap();
+    (testbed.gateways[1].merge_config(toml! { upload_store = "other" })).unwrap();
+    let [old, new] = [0, 1].map(|index| testbed.network.relay.routes()[index].listen);
+    set_gateways(&mut testbed, [old]);
+    testbed.start().unwrap();
+    let find_source = || {
+        client.send_to(b"sample", forward).unwrap();
+        receive_datagram(&service).1
+    };
+    let (before, _upload) = (find_source(), start_long_upload(&testbed, 0));
+    set_gateways(&mut testbed, [new]);
+    testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    for gateway in &testbed.gateways {
+        wait_for_status(gateway, "/uploads/failed_attempt_count", 1);
+    }
+    assert_eq!(find_source(), before);
+    // Each pause makes the gateway report an overload for a second.
+    wait_until("the move of the flow and the upload", || {
+        testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+        std::thread::sleep(Duration::from_millis(400));
+        testbed.gateways[0].send_signal(Signal::CONT).unwrap();
+        find_source() != before && get_received_bytes(&testbed.gateways[1]) > 2 * MIB
+    });
+    assert_eq!(
+        get_status(&testbed.gateways[0])["uploads"]["active_count"],
+        0
+    );
 }
