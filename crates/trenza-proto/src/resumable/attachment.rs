@@ -16,6 +16,9 @@ const MAX_FRAME_PAYLOAD: u64 = 16 << 10;
 const MAX_FLOW_GAP: Duration = Duration::from_millis(250);
 /// Shorter activity may be the parts of one message.
 const MIN_FLOW_DURATION: Duration = Duration::from_millis(500);
+/// A flow that brings this many bytes within `MAX_FLOW_GAP` of its start may follow an outage. A sender's
+/// first flight has more.
+const MIN_BURST_LENGTH: u64 = 4000;
 /// A shorter delay of an answer, or gap in a backlog's arrival, may be the repair of a loss.
 const BACKLOG_MARGIN: Duration = Duration::from_millis(200);
 
@@ -78,7 +81,9 @@ pub(super) struct Attachment<P> {
     partial_input_start: Instant,
     /// When received data last followed a gap.
     flow_start: Instant,
-    /// The same for sent data.
+    /// `receive_offset` at that time.
+    flow_start_offset: u64,
+    /// When sent data last followed a gap.
     outflow_start: Instant,
     pub last_sent_report: Instant,
     /// The offset in the pipe at which that report ends.
@@ -144,6 +149,7 @@ impl<P> Attachment<P> {
             last_received_data: Instant::ZERO,
             partial_input_start: Instant::NEVER,
             flow_start: Instant::ZERO,
+            flow_start_offset: 0,
             outflow_start: Instant::ZERO,
             last_sent_report: Instant::ZERO,
             report_end_offset: 0,
@@ -320,6 +326,13 @@ impl<P> Attachment<P> {
             && self.last_received_data + MAX_FLOW_GAP >= probe_time
     }
 
+    /// Whether data has just resumed with a burst, as the backlog of an outage does.
+    pub fn has_resumed_with_burst(&self, now: Instant) -> bool {
+        now - self.flow_start < MAX_FLOW_GAP
+            && self.flow_start_offset > 0
+            && self.receive_offset >= self.flow_start_offset + MIN_BURST_LENGTH
+    }
+
     /// Whether data keeps arriving while the answer to a request waits behind it.
     pub fn has_input_backlog(&self, now: Instant) -> bool {
         let answer_deadline = self.last_request + self.probe.get_rtt() + BACKLOG_MARGIN;
@@ -361,12 +374,12 @@ impl<P> Attachment<P> {
     }
 
     pub fn record_received_data(&mut self, now: Instant, length: u64) {
+        if now - self.last_received_data > MAX_FLOW_GAP {
+            (self.flow_start, self.flow_start_offset) = (now, self.receive_offset);
+        }
         self.receive_offset += length;
         self.length_since_request += length;
         self.unreported_length += length;
-        if now - self.last_received_data > MAX_FLOW_GAP {
-            self.flow_start = now;
-        }
         self.last_received_data = now;
         self.is_role_confirmed = true;
         self.probe.record_input(now);

@@ -245,6 +245,11 @@ impl ReceiveBuffer {
         self.is_sender_blocked |= limit >= self.growth_limit;
     }
 
+    /// Grows an initial window a round trip before the sender's BLOCKED frame would, which waits behind its backlog.
+    pub fn expect_backlog(&mut self) {
+        self.is_sender_blocked |= !self.has_grown_window();
+    }
+
     /// Grows the window if the reader has caught up with a blocked sender. Returns whether the
     /// limit has advanced enough for a report.
     pub fn update_window(&mut self, now: Instant) -> bool {

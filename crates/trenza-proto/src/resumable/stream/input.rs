@@ -62,6 +62,9 @@ impl<P> Stream<P> {
             if !payload.is_empty() && self.phase == Phase::Open {
                 let result = self.receive.insert(attachment.receive_offset, payload);
                 attachment.record_received_data(now, payload.len() as u64);
+                if self.hedging != Hedging::Off && attachment.has_resumed_with_burst(now) {
+                    self.receive.expect_backlog();
+                }
                 self.schedule_progress_reports(now, index);
                 self.reset_on_violation(result);
             }
