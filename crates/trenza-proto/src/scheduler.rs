@@ -37,6 +37,8 @@ const BULK_SKIP_MARGIN: f32 = 0.02;
 const EXCESS_LOSS_WEIGHT: f32 = 6.0;
 /// Added to the predicted arrival on a link with an overdue packet.
 const SUSPECT_PENALTY: Duration = Duration::from_millis(50);
+/// More unsent `realtime` bytes than a second of a monitor's samples are a backlog.
+pub(crate) const MIN_FEED_BACKLOG: u64 = 8000;
 /// Payload bytes in 100 bytes of full packets.
 pub(crate) const PAYLOAD_PERCENT: f32 = 96.0;
 

@@ -27,6 +27,8 @@ use model::Model;
 use pacer::Pacer;
 use silence::Silence;
 
+/// A link with this many bytes per second takes any vehicle's backlog of messages within the recovery bound.
+pub(crate) const FAST_LINK_RATE: u64 = 90_000;
 /// The size of a full packet.
 const PACKET_SIZE: f32 = 1472.0;
 /// RFC 9002 section 7.2.
@@ -162,6 +164,17 @@ impl AnyController {
             Self::Cubic(controller) => controller,
         }
     }
+}
+
+/// The latest restart of a link's window after a long outage.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Restart {
+    /// `Instant::ZERO` if there was none.
+    pub(crate) time: Instant,
+    /// The bytes per second that the link had before the outage; 0 if it had carried too little to tell.
+    pub(crate) former_rate: u64,
+    /// The bytes per second that the link has at least, by its first flights since then.
+    pub(crate) measured_rate: u64,
 }
 
 /// The controller, the pacer and the bytes in flight of one link.
@@ -372,6 +385,28 @@ impl Congestion {
         self.on_app_limited();
         self.silence.renew_probes();
         self.controller.get_mut().on_outage_end(now);
+    }
+
+    pub(crate) fn get_restart(&self) -> Restart {
+        match &self.controller {
+            AnyController::Model(model) => model.get_restart(),
+            _ => Restart::default(),
+        }
+    }
+
+    /// The `former_rate` of a restart that would follow now.
+    pub(crate) fn get_known_rate(&self) -> u64 {
+        match &self.controller {
+            AnyController::Model(model) => model.get_known_rate(),
+            _ => 0,
+        }
+    }
+
+    /// Treats a new link like one that had `former_rate` before a long outage.
+    pub(crate) fn resume_after_outage(&mut self, now: Instant, former_rate: u64) {
+        if let AnyController::Model(model) = &mut self.controller {
+            model.resume_after_outage(now, former_rate);
+        }
     }
 
     /// The state for this link at a new address, with nothing in flight. Only a change of the port

@@ -6,6 +6,7 @@ use super::Core;
 use super::client::Client;
 use super::directory::CurrentAddress;
 use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, Links, PeerId, ProbeRole};
+use crate::scheduler::MIN_FEED_BACKLOG;
 use crate::stall::compute_recovery_bound;
 use crate::{Class, ClassSet, ConnectionError, FourTuple, Instant, InterfaceConfig, InterfaceId};
 
@@ -17,6 +18,8 @@ const FAST_BACKUP_RTT: Duration = Duration::from_millis(200);
 const TAKEOVER_MARGIN: Duration = Duration::from_millis(150);
 /// Three probes are answered in time, the last with a quarter of their interval to spare.
 const PROBES_BEFORE_TAKEOVER: f32 = 3.25;
+/// How often a client without a working link looks for a feed's backlog.
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
     /// The route from `interface` to `gateway`, if the interface is up and has the family of one of the
@@ -104,15 +107,27 @@ impl Client {
             .collect();
         let is_obsolete =
             |route: FourTuple| !routes.contains(&route) || Some(route.interface) == restarted;
-        for link in context.links.list_peer_link_ids(gateway) {
-            if context
-                .links
-                .get(link)
-                .map(Link::route)
-                .is_some_and(is_obsolete)
+        for id in context.links.list_peer_link_ids(gateway) {
+            let Some(link) = (context.links.get(id)).filter(|link| is_obsolete(link.route()))
+            else {
+                continue;
+            };
+            let (interface, rate) = (link.route().interface, link.congestion.get_known_rate());
+            if Some(interface) == restarted
+                || self.interfaces[usize::from(interface.0)].families.is_none()
             {
-                context.links.shut_down(link);
+                context
+                    .links
+                    .former_rates
+                    .insert((gateway, interface), rate);
             }
+            context.links.shut_down(id);
+        }
+        if members.is_empty() {
+            context
+                .links
+                .former_rates
+                .retain(|(peer, _), _| *peer != gateway);
         }
         for route in routes.iter().copied() {
             if context.links.find(gateway, route).is_none() {
@@ -124,6 +139,13 @@ impl Client {
                     ProbeRole::Client,
                 );
                 link.set_policy(self.config.interfaces[usize::from(route.interface.0)]);
+                if let Some(rate) = context
+                    .links
+                    .former_rates
+                    .remove(&(gateway, route.interface))
+                {
+                    link.congestion.resume_after_outage(context.now, rate);
+                }
                 let link = context.links.insert(link);
                 (context.links.peers).update_peer(gateway, |peer| peer.links.push(link));
                 context.links.mark_changed(link);
@@ -290,12 +312,21 @@ fn compute_standby_end(
         .fold(find_latest_end(None), Instant::min)
 }
 
+/// Whether no link to any gateway works, and a feed has a backlog for `gateway`.
+fn is_feed_waiting(core: &Core, gateway: PeerId) -> bool {
+    let backlogs =
+        (core.list_members(gateway)).map(|each| each.count_unsent_bytes(Class::Realtime));
+    !core.context.links.iter().any(|(_, link)| link.is_working())
+        && backlogs.sum::<u64>() > MIN_FEED_BACKLOG
+}
+
 /// Returns when the roles expire.
 fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
     let members = core.list_members(gateway);
     let used_classes = members
         .flat_map(|member| member.registration.used_classes.iter())
         .collect();
+    let is_feed_waiting = is_feed_waiting(core, gateway);
     let context = &mut core.context;
     let ids = context.links.list_peer_link_ids(gateway);
     let has_regular_link = context.links.list_peer_links(gateway).any(|link| {
@@ -337,6 +368,16 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
         let interval = (backup_rtt.filter(|_| !link.policy().backup))
             .and_then(|backup_rtt| compute_probe_interval(link.rtt.min(), backup_rtt));
         link.health.limit_idle_interval(interval);
+        let policy = link.policy();
+        let may_have_backlog = role == ProbeRole::Stalled
+            && !policy.backup
+            && policy.classes.contains(Class::Realtime)
+            && used_classes.contains(Class::Realtime);
+        if may_have_backlog {
+            expiry = expiry.min(context.now + BACKLOG_CHECK_INTERVAL);
+        }
+        let rate = (may_have_backlog && is_feed_waiting).then(|| link.congestion.rate());
+        link.health.set_backlog_probing(rate);
         // A fast backup sets a bound that leaves no time to find a rebinding after the decision.
         if role == ProbeRole::Standby && primary.is_none() && link.rtt.min() < FAST_BACKUP_RTT {
             context

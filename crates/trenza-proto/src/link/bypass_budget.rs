@@ -43,7 +43,8 @@ impl Link {
         }
         // The link's timer must not sleep beyond the report's expiry.
         let queue_time = (last_time + queue_cost).min(self.overload.end_time());
-        queue_time.max(last_time + MAX_SILENCE_COST.min(silence / SILENCE_DIVISOR))
+        let max_cost = (health.get_backlog_probe_interval()).unwrap_or(MAX_SILENCE_COST);
+        queue_time.max(last_time + max_cost.min(silence / SILENCE_DIVISOR))
     }
 
     /// When the budget permits a liveness probe. Those of a working link leave a share to stall probes.

@@ -54,6 +54,8 @@ pub(crate) struct Health {
     last_peer_data: Instant,
     /// Client: a limit below the usual interval between the probes of an idle link.
     max_idle_interval: Duration,
+    /// Client: a feed's backlog waits for the link, which is probed more often until this time.
+    backlog_probing_end: Instant,
     /// Client: the traffic with the primary gateway.
     activity: Activity,
     /// Server: the total of received bytes before which it takes no further RTT sample.
@@ -82,6 +84,7 @@ impl Health {
             verification_end: Instant::ZERO,
             last_peer_data: Instant::ZERO,
             max_idle_interval: Duration::MAX,
+            backlog_probing_end: Instant::ZERO,
             activity: Activity::default(),
             next_sample_bytes: 0,
             failure_count: 0,

@@ -1,6 +1,6 @@
 //! All links and peers of an endpoint, and the work that they have pending.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use slab::Slab;
@@ -25,6 +25,8 @@ pub(crate) struct Links {
     links: Slab<Box<Link>>,
     by_route: KeyedMap<(PeerId, FourTuple), LinkId>,
     pub(crate) peers: Peers,
+    /// Client: the rates of the links whose interface has gone down, until they have successors.
+    pub(crate) former_rates: BTreeMap<(PeerId, InterfaceId), u64>,
     /// Links that may be able to send, or whose timer may have to move.
     ready: VecDeque<LinkId>,
     /// Links whose members have to reconsider their paths.
@@ -38,6 +40,7 @@ impl Links {
             links: Slab::new(),
             by_route: KeyedMap::with_hasher(hash_key),
             peers: Peers::default(),
+            former_rates: BTreeMap::new(),
             ready: VecDeque::new(),
             changed: VecDeque::new(),
             created_count: 0,

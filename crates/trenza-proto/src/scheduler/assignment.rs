@@ -1,6 +1,6 @@
 //! Queues a connection on the links that should carry its data, and writes that data in its turns.
 
-use super::{Mirror, Ranking, Redundancy};
+use super::{MIN_FEED_BACKLOG, Mirror, Ranking, Redundancy};
 use crate::context::EndpointContext;
 use crate::datagram::Datagrams;
 use crate::link::LinkId;
@@ -230,6 +230,12 @@ impl Scheduler<'_> {
         for (rank, choice) in ranking.choices().iter().enumerate() {
             if let Some(skip) = self.find_skip(context, &ranking, rank, class) {
                 let backlog = self.get_backlog(class) - skip;
+                if class == Class::Realtime
+                    && backlog + skip > MIN_FEED_BACKLOG
+                    && let Some(link) = context.links.get_mut(choice.link)
+                {
+                    (link.restart_limiter).prioritize_feed(now, link.congestion.get_restart());
+                }
                 if let Some(path) = self.paths.get_mut(choice.path_index) {
                     path.enqueue(&mut context.links, self.handle, class, backlog);
                 }
@@ -254,7 +260,7 @@ impl Scheduler<'_> {
         // Whichever of the two best paths is ready first takes realtime bytes; the other gets the copy.
         let is_duplicating = class == Class::Realtime
             && rank == 1
-            && self.redundancy.has_budget(context.now)
+            && self.may_duplicate(context.now)
             && self.datagrams.backlog(class) == 0;
         let skip = if is_duplicating {
             0

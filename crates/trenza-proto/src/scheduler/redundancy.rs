@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::{Choice, Ranking, Scheduler};
+use super::{Choice, MIN_FEED_BACKLOG, Ranking, Scheduler};
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkHealth, LinkId, Links};
 use crate::packet::Packet;
@@ -41,10 +41,6 @@ pub(crate) struct Redundancy {
 }
 
 impl Redundancy {
-    pub(super) fn has_budget(&self, now: Instant) -> bool {
-        self.budget.is_available(now)
-    }
-
     fn queue_copy(&mut self, path: PathId, chunk: Chunk) {
         let end = chunk.offset + u64::from(chunk.length);
         // A chunk that repeats earlier bytes overlaps its predecessor.
@@ -95,6 +91,13 @@ fn is_routine_standby_report(links: &Links, id: LinkId, chunk: Chunk) -> bool {
 }
 
 impl Scheduler<'_> {
+    /// Whether the next `realtime` bytes may be copied or repeated. A loss within a backlog is repaired while the
+    /// rest is sent. Copies would only delay that rest, and leave no budget for its end.
+    pub(super) fn may_duplicate(&self, now: Instant) -> bool {
+        self.redundancy.budget.is_available(now)
+            && self.streams.backlog(Class::Realtime) <= MIN_FEED_BACKLOG
+    }
+
     /// How many earlier chunks the next realtime frame repeats.
     pub(super) fn select_repeat_count(
         &self,
@@ -104,7 +107,7 @@ impl Scheduler<'_> {
     ) -> u8 {
         let Some(best) = ranking
             .best()
-            .filter(|_| class == Class::Realtime && self.redundancy.has_budget(context.now))
+            .filter(|_| class == Class::Realtime && self.may_duplicate(context.now))
         else {
             return 0;
         };
@@ -149,7 +152,7 @@ impl Scheduler<'_> {
             }
             return;
         }
-        if !self.redundancy.has_budget(now)
+        if !self.may_duplicate(now)
             || (context.links.get(own.link))
                 .is_some_and(|link| link.must_shed_copies(now) || link.is_feed_queue_delayed(now))
             || is_routine_standby_report(&context.links, own.link, chunk)

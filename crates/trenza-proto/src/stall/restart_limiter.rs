@@ -6,13 +6,13 @@
 
 use std::time::Duration;
 
-use super::policy::{BASE_RATE, IP_OVERHEAD};
+use super::policy::{BASE_RATE, IP_OVERHEAD, LATE_STALL};
+use crate::congestion;
 use crate::rate_limit::RateLimit;
 use crate::{Class, Instant};
 
-/// A link that is this fast takes any vehicle's backlog of messages within the bound. The limiter is
-/// still kept, or the next probe would start it again from the minimum.
-const RELEASE_RATE: u64 = 90_000;
+/// At this rate the limiter is still kept, or the next probe would start it again from the minimum.
+const RELEASE_RATE: u64 = congestion::FAST_LINK_RATE;
 /// How long the limiter stays active after its latest cause. The congestion controller has measured the
 /// link by then.
 const RESTART_DURATION: Duration = Duration::from_millis(3000);
@@ -27,6 +27,8 @@ const REALTIME_LEAD: Duration = Duration::from_millis(30);
 #[derive(Debug, Default)]
 pub(crate) struct RestartRateLimiter {
     restart: Option<Box<Restart>>,
+    /// Until this time, a feed's backlog is not limited, and video and uploads wait.
+    feed_priority_end: Instant,
 }
 
 impl RestartRateLimiter {
@@ -36,6 +38,16 @@ impl RestartRateLimiter {
             .restart
             .get_or_insert_with(|| Box::new(Restart::new(now, rate)));
         restart.end = now + RESTART_DURATION;
+    }
+
+    /// A feed's backlog waits for the link, whose window had its latest `restart` after an outage.
+    ///
+    /// A whole fleet may be returning. The backlogs of video and uploads are ten times those of its feeds, and
+    /// would fill the cells and gateways while the feeds of other vehicles still catch up.
+    pub(crate) fn prioritize_feed(&mut self, now: Instant, restart: congestion::Restart) {
+        if restart.former_rate >= RELEASE_RATE && now < restart.time + LATE_STALL {
+            self.feed_priority_end = restart.time + LATE_STALL;
+        }
     }
 
     pub(crate) fn rate(&self) -> Option<u64> {
@@ -53,12 +65,17 @@ impl RestartRateLimiter {
         let time = restart.map_or(Instant::ZERO, |restart| restart.limit.available_time());
         match class {
             Class::Realtime if measured_rate >= Some(RELEASE_RATE) => Instant::ZERO,
+            Class::Realtime if self.feed_priority_end > Instant::ZERO => Instant::ZERO,
             Class::Realtime => time - REALTIME_LEAD,
-            _ => time,
+            Class::Standard => time,
+            Class::Video | Class::Bulk => time.max(self.feed_priority_end),
         }
     }
 
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize) {
+        if self.feed_priority_end <= now {
+            self.feed_priority_end = Instant::ZERO;
+        }
         self.restart.take_if(|restart| restart.end <= now);
         // Packets that cannot wait must not leave a long debt.
         if let Some(restart) = &mut self.restart

@@ -2,6 +2,7 @@
 
 mod announcement;
 mod paths;
+mod resumption;
 #[cfg(test)]
 mod tests;
 mod turn;
@@ -10,7 +11,9 @@ pub(crate) use turn::ProbeTurn;
 
 use crate::link::{Link, Links, PeerId};
 use crate::path::{Path, PathTable};
-use crate::stall::policy::{MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall};
+use crate::stall::policy::{
+    FEW_STALLED_COUNT, MAX_FLOW_COUNT, PROBE_PACKET_SIZE, compute_late_stall,
+};
 use crate::stall::{Attempt, PendingProbe, ProbeTarget, StallDetector};
 use crate::stream::Streams;
 use crate::{Class, ConnectionHandle, Instant};
@@ -140,8 +143,11 @@ impl StallRecovery<'_> {
             paths.any(|path| path.id() == probe.path && path.is_probe_queued())
         });
         self.drop_obsolete_probes();
+        let is_postponed = stalled.len() > FEW_STALLED_COUNT && self.is_resuming_on_fast_link();
         for &(since, target, class) in &stalled {
-            if self.is_in_flight(target) && self.get_repeat_time(target) > now {
+            if is_postponed && class != Class::Realtime
+                || self.is_in_flight(target) && self.get_repeat_time(target) > now
+            {
                 continue;
             }
             for index in self.select_paths(target, class, now - since) {

@@ -1,5 +1,7 @@
 //! Rate and reachability after long outages, idle periods and rebindings, and with late timers.
 
+mod outages;
+
 use std::sync::Arc;
 use std::time::Duration;
 

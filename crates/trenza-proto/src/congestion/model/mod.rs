@@ -14,6 +14,7 @@ mod floor;
 mod lead;
 mod loss;
 mod queue;
+mod restart_check;
 mod return_load;
 mod target;
 mod timer_delay;
@@ -22,8 +23,8 @@ mod window;
 use tracing::trace;
 
 use super::{
-    BYPASS_SHARE, Controller, ControllerState, Feedback, INITIAL_RTT, INITIAL_WINDOW, MIN_RTT,
-    PACKET_SIZE, SentInfo, count_seconds, offset_instant,
+    BYPASS_SHARE, Controller, ControllerState, FAST_LINK_RATE, Feedback, INITIAL_RTT,
+    INITIAL_WINDOW, MIN_RTT, PACKET_SIZE, Restart, SentInfo, count_seconds, offset_instant,
 };
 use crate::{Class, Instant};
 use baseline::{Baseline, BaselineChange, Delay};
@@ -32,6 +33,7 @@ use competition::Competition;
 use drain::Drain;
 use loss::LossLimit;
 use queue::QueueModel;
+use restart_check::{Arrival, RestartCheck};
 use return_load::ReturnLoad;
 use target::Target;
 use timer_delay::TimerDelay;
@@ -48,6 +50,8 @@ const ALLOWANCE_TIMEOUTS: f32 = 2.0;
 const MIN_INITIAL_RTT: f32 = 0.001;
 /// An RTT within this many seconds, plus half the old RTT, confirms that a path is the same.
 const RESUME_RTT_TOLERANCE: f32 = 0.005;
+/// A link that has carried fewer bytes may have any rate.
+const MIN_MEASURED_BYTES: u64 = 50_000;
 
 /// What the model stores with a sent packet.
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +104,7 @@ pub(super) struct Model {
     /// One packet, less the bytes sent since the latest acknowledgment.
     urgent_credit: f32,
     window: Window,
+    restart_check: RestartCheck,
     /// Present until the first acknowledgment at a new address.
     saved_path: Option<SavedPath>,
     /// When `saved_path` was applied. The predictions for earlier packets assume the initial rate.
@@ -127,6 +132,7 @@ impl Model {
             departed_bytes: 0,
             urgent_credit: 0.0,
             window: Window::new(now),
+            restart_check: RestartCheck::default(),
             saved_path: None,
             resume_time: Instant::ZERO,
             settled_rate: 0.0,
@@ -140,18 +146,42 @@ impl Model {
     /// it jumps to this one's rate, much as in Careful Resume. Delay and loss lower that rate again.
     pub fn create_successor(&self, now: Instant) -> Self {
         // A normal start reaches a small window as soon, and measures the link meanwhile.
-        let is_useful =
-            self.window() > 2.0 * INITIAL_WINDOW && !self.window.is_outdated(now, &self.baseline);
+        let is_outdated = self.window.is_outdated(now, &self.baseline);
+        let is_useful = self.window() > 2.0 * INITIAL_WINDOW && !is_outdated;
         let current = is_useful.then(|| SavedPath {
             window: self.window(),
             capacity: self.capacity,
             target: self.target,
             baseline: self.baseline,
         });
-        Self {
+        let mut successor = Self {
             saved_path: self.saved_path.or(current),
             ..Self::new(now, self.competition.may_compete())
+        };
+        if is_outdated {
+            successor.resume_after_outage(now, self.get_known_rate());
         }
+        successor
+    }
+
+    pub fn get_known_rate(&self) -> u64 {
+        match self.sent_bytes >= MIN_MEASURED_BYTES {
+            true => self.rate() as u64,
+            false => self.get_restart().former_rate,
+        }
+    }
+
+    /// Gives a new model the restart of a link that had `former_rate`. A link that was slow needs its initial
+    /// window for the first bytes of all streams.
+    pub fn resume_after_outage(&mut self, now: Instant, former_rate: u64) {
+        if former_rate >= FAST_LINK_RATE {
+            self.restart_window(now, former_rate);
+        }
+    }
+
+    fn restart_window(&mut self, now: Instant, former_rate: u64) {
+        self.window.restart(now);
+        self.restart_check = RestartCheck::start(now, former_rate);
     }
 
     /// Adds another link's packet to the simulated queue. The rate then is that of both links together.
@@ -169,6 +199,10 @@ impl Model {
             true => self.timer_delay = TimerDelay::default(),
             false => self.timer_delay.set_wake_time(wake_time),
         }
+    }
+
+    pub fn get_restart(&self) -> Restart {
+        self.restart_check.restart()
     }
 
     pub fn timer_allowance(&self) -> f32 {
@@ -238,6 +272,13 @@ impl Model {
             rtt,
             size: packet.size.into(),
         };
+        let arrival = Arrival {
+            send_time: packet.time,
+            rtt,
+            sent_bytes: sent_bytes + u64::from(packet.size),
+        };
+        let safe_window = (self.restart_check).add_arrival(arrival, self.baseline.noise());
+        self.window.validated_bytes = self.window.validated_bytes.max(safe_window);
         let is_competing = self.competition.get_active_cubic().is_some();
         if self.competition.is_suspected() && self.baseline.compute_elevation(delay, rate) == 0.0 {
             // No flow is keeping the queue full.
@@ -379,6 +420,7 @@ impl Controller for Model {
         self.window
             .on_feedback(feedback, self.compute_desired_window());
         self.capacity.on_acknowledged(acknowledged_bytes);
+        self.restart_check.on_acknowledged(acknowledged_bytes);
         if acknowledged_bytes > 0.0 {
             self.urgent_credit = PACKET_SIZE;
         }
@@ -503,7 +545,7 @@ impl Controller for Model {
 
     fn on_outage_end(&mut self, now: Instant) {
         if self.window.is_outdated(now, &self.baseline) {
-            self.window.restart(now);
+            self.restart_window(now, self.get_known_rate());
         }
         self.queue = QueueModel::new(now, self.sent_bytes);
         self.capacity.restart_interval();

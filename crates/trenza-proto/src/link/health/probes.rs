@@ -1,5 +1,6 @@
 //! When to probe a link.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::{Activity, Health, LinkHealth};
@@ -24,6 +25,13 @@ pub(crate) const BACKUP_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between the probes of a link that does not answer.
 pub(crate) const RECOVERY_PROBE_INTERVAL: Duration = Duration::from_millis(200);
 pub(super) const STALLED_PROBE_INTERVAL: Duration = Duration::from_millis(120);
+/// Half of the interval is added to the age of a feed that waits for the end of an outage.
+const BACKLOG_PROBE_INTERVAL: Duration = Duration::from_millis(40);
+/// A shorter silence may be an overloaded gateway. After a longer one, the backlog takes far longer than the wait.
+const BACKLOG_PROBE_SILENCE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(60);
+/// A stalled modem keeps the probes. The additional ones, of about 1,300 bytes a second, end once they would take
+/// 100 ms at the link's rate: after one second for this many bytes per second.
+const RATE_PER_PROBING_SECOND: u64 = 13_000;
 const VERIFICATION_PERIOD: Duration = Duration::from_millis(1200);
 /// After a rebinding. A NAT's reboot makes all its clients send these probes at once, and a stream that
 /// is still stalled starts the full period with its next probe.
@@ -117,6 +125,23 @@ impl Health {
         self.max_idle_interval = interval.unwrap_or(Duration::MAX);
     }
 
+    /// Client: probes a failed link more often, if a feed's backlog waits for it and it had `rate` bytes per second.
+    pub(crate) fn set_backlog_probing(&mut self, rate: Option<u64>) {
+        self.backlog_probing_end = rate.map_or(Instant::ZERO, |rate| {
+            let duration = Duration::from_secs(rate / RATE_PER_PROBING_SECOND);
+            self.unhealthy_since + BACKLOG_PROBE_SILENCE.end.min(duration)
+        });
+    }
+
+    /// The interval of the probes while `set_backlog_probing` applies.
+    pub(crate) fn get_backlog_probe_interval(&self) -> Option<Duration> {
+        let silence = self.last_probe - self.unhealthy_since.max(self.last_received);
+        (self.state == LinkHealth::Failed
+            && self.last_probe < self.backlog_probing_end
+            && silence >= BACKLOG_PROBE_SILENCE.start)
+            .then_some(BACKLOG_PROBE_INTERVAL)
+    }
+
     /// Client: whether its traffic is high enough for the shortest interval of the standby's probes.
     pub(crate) fn has_dense_traffic(&self) -> bool {
         self.activity.standby_interval <= SPARE_PROBE_INTERVAL
@@ -155,6 +180,12 @@ impl Health {
         use {LinkHealth::*, ProbeRole::*};
         if self.probe_requested {
             return Instant::ZERO;
+        }
+        if let Some(interval) = self
+            .get_backlog_probe_interval()
+            .filter(|_| role == Stalled)
+        {
+            return self.last_probe + interval;
         }
         let last_evidence = self.last_probe.max(self.latest_round_trip);
         let silence = self.last_probe - self.unhealthy_since;
