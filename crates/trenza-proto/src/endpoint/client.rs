@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::address_check::AddressCheck;
 use super::dial::Dials;
 use super::directory::{Directory, Gateways};
-use super::failover::{EchoBudget, EchoProber, FailoverMonitor, Search};
+use super::failover::{EarlyEvidence, EchoBudget, EchoProber, FailoverMonitor, Search};
 use super::notification::Notification;
 use super::rebalance::Rebalancing;
 use super::standby::Standby;
@@ -29,6 +29,7 @@ pub(super) struct Gateway {
     pub(super) tokens: VecDeque<(InterfaceId, Vec<u8>)>,
     /// Present while no regular link to the gateway works, or none for a class in use.
     pub(super) monitor: Option<FailoverMonitor>,
+    pub(super) early_evidence: EarlyEvidence,
     /// As of the latest round of the monitors.
     pub(super) served_classes: ClassSet,
     /// The classes that have left after a verdict, until the gateway serves them again.
@@ -44,6 +45,7 @@ impl Default for Gateway {
         Self {
             tokens: VecDeque::new(),
             monitor: None,
+            early_evidence: EarlyEvidence::default(),
             served_classes: ClassSet::EMPTY,
             unserved_classes: ClassSet::EMPTY,
             notification: Some(Notification::for_start()),

@@ -344,3 +344,56 @@ fn a_node_with_a_new_node_id_resets_only_the_connections_of_its_predecessor() {
         assert_eq!(error, expected);
     }
 }
+
+fn start_feed_beside_standby() -> (Network, Pair, [Feed; 1]) {
+    let (mut network, pair) = connect_to_cluster(3);
+    network.connect_standby();
+    let mut feeds = [Feed::start_monitor(&mut network, pair, true)];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(5));
+    (network, pair, feeds)
+}
+
+#[test]
+fn the_verdict_counts_from_the_first_timeout() {
+    let (mut network, pair, mut feeds) = start_feed_beside_standby();
+    network.nodes[0].is_paused = true;
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(2));
+    assert_eq!(
+        wait_for_client_error(&mut network, pair, milliseconds(175)),
+        Some(ConnectionError::GatewayFailed)
+    );
+}
+
+#[test]
+fn a_pause_that_begins_in_an_outage_keeps_its_margin() {
+    for outage_ms in [0, 50, 100, 150, 200, 300, 500, 1000] {
+        let (mut network, pair, mut feeds) = start_feed_beside_standby();
+        (0..3).for_each(|link| network.set_black_hole(link, true));
+        run_feeds(&mut network, &mut feeds, milliseconds(outage_ms));
+        (0..3).for_each(|link| network.set_black_hole(link, false));
+        for is_paused in [true, false] {
+            network.nodes[0].is_paused = is_paused;
+            run_feeds(&mut network, &mut feeds, milliseconds(1900));
+        }
+        let connection = network.borrow_client(pair.client);
+        assert_eq!(connection.close_reason(), None, "{outage_ms} ms");
+    }
+}
+
+#[test]
+fn a_gateway_is_silent_only_while_another_answers() {
+    let (mut network, pair, mut feeds) = start_feed_beside_standby();
+    for is_paused in [true, false] {
+        network.nodes[0].is_paused = is_paused;
+        run_feeds(&mut network, &mut feeds, milliseconds(500));
+        let connection = network.borrow_client(pair.client);
+        assert_eq!(connection.is_gateway_silent(), is_paused);
+    }
+    for is_black_hole in [true, false] {
+        (0..3).for_each(|link| network.set_black_hole(link, is_black_hole));
+        for _ in 0..200 {
+            run_feeds(&mut network, &mut feeds, milliseconds(20));
+            assert!(!network.borrow_client(pair.client).is_gateway_silent());
+        }
+    }
+}

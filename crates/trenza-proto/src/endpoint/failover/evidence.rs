@@ -39,6 +39,10 @@ impl Evidence {
         }
     }
 
+    pub(super) fn start_time(&self) -> Instant {
+        self.start_time
+    }
+
     pub(super) fn first_answer(&self) -> Option<Instant> {
         self.first_answer
     }

@@ -5,6 +5,7 @@
 //! gateway, and the primary gateway gives it about the standby. The same comparison moves a class that
 //! no working link to its gateway serves.
 
+mod early_evidence;
 mod echo;
 mod echo_datagram;
 mod evidence;
@@ -19,6 +20,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tracing::debug;
 
+pub(super) use self::early_evidence::EarlyEvidence;
 pub(super) use self::echo::{EchoBudget, EchoProber, EchoRequest};
 use self::evidence::{Evidence, SLOT_DURATION};
 use self::inflow::InflowMeter;
@@ -116,15 +118,21 @@ impl Client {
             self.replace_failed_routes(core, gateway);
             let (shortfall, change_time) = self.find_shortfall(core, gateway);
             deadline = deadline.min(change_time);
+            let monitor = monitor.filter(|monitor| Some(monitor.shortfall) == shortfall);
+            if (monitor.as_ref()).is_none_or(|monitor| monitor.shortfall != Shortfall::AllLinks) {
+                self.collect_early_evidence(core, gateway);
+            }
             let Some(shortfall) = shortfall else {
                 continue;
             };
-            let monitor = monitor.filter(|monitor| monitor.shortfall == shortfall);
             let mut monitor = monitor.unwrap_or_else(|| FailoverMonitor {
                 shortfall,
                 next_size_check: now,
                 start_time: now,
-                evidence: Vec::new(),
+                evidence: match shortfall {
+                    Shortfall::AllLinks => self.gateways[gateway].early_evidence.take_evidence(),
+                    Shortfall::Classes(_) => Vec::new(),
+                },
                 inflow: Default::default(),
                 has_checked_addresses: false,
                 has_answered_check: false,
@@ -282,7 +290,8 @@ impl Client {
                     answer >= monitor.start_time && now - answer < MAX_ANSWER_AGE + 2 * rtt;
                 comparison.is_suspected |= comparison.has_answer && evidence.is_indicative();
                 // A gateway whose packets arrive is alive, and may only be validating a new address.
-                let has_recent_packet = last_activity > evidence.first_answer() || has_handshake;
+                let start_time = evidence.first_answer().max(Some(monitor.start_time));
+                let has_recent_packet = last_activity > start_time || has_handshake;
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
                 if evidence.is_conclusive(timeout * (1 + u32::from(has_recent_packet))) {
                     comparison.successor = Some(other.peer());
