@@ -5,7 +5,7 @@ from entries import create_check, create_lab_run, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("congestion.check_feed_beside_download_on_slow_uplink", "the download's acknowledgments fill the uplink"),
+    create_regression("congestion.check_feed_beside_download_on_slow_uplink"),
     create_check("congestion.check_standard_beside_queue_on_cheapest_link", "a standing queue counts as a long route"),
     create_check("congestion.check_upload_rate_with_jitter", "the rate falls to a twentieth"),
     create_check("congestion.check_upload_after_longer_route_of_all_vehicles", "the gateway reports an overload"),

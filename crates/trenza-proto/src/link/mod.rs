@@ -5,6 +5,7 @@
 //! paths keeps only its connection IDs, packet numbers and loss recovery.
 
 mod ack_arrivals;
+mod ack_budget;
 mod bulk_limit;
 mod bypass_budget;
 mod challenge_pacer;
@@ -91,6 +92,7 @@ pub(crate) struct Link {
     pub(crate) overload: LinkOverload,
     pub(crate) standing_delay: standing_delay::StandingDelay,
     pub(crate) meter: LinkMeter,
+    ack_budget: ack_budget::AckBudget,
     bulk_limit: bulk_limit::BulkLimit,
     bypass_budget: bypass_budget::BypassBudget,
     pub(crate) mtu: MtuSearch,
@@ -143,6 +145,7 @@ impl Link {
             overload: LinkOverload::default(),
             standing_delay: Default::default(),
             meter: LinkMeter::default(),
+            ack_budget: Default::default(),
             bulk_limit: Default::default(),
             bypass_budget: Default::default(),
             mtu: MtuSearch::default(),
@@ -347,6 +350,7 @@ impl Link {
     pub(crate) fn on_packet_sent(&mut self, now: Instant, length: usize, is_tracked: bool) {
         self.sent_bytes += length as u64;
         if !is_tracked {
+            self.charge_ack_budget(now, length);
             self.reservation.on_untracked_sent(length);
             self.stall_probes.on_uncontrolled_packet_sent(now, length);
         }

@@ -54,6 +54,12 @@ impl Acknowledger<'_> {
             // The next samples are too far apart to wait for three of them after a gap.
             policy.reordering = policy.reordering.min(1);
         }
+        if context.side == Side::Client
+            && payload_length > MAX_SAMPLE_LENGTH
+            && (path.get_link(&context.links)).is_some_and(|link| !link.has_ack_budget(now))
+        {
+            (policy.threshold, policy.reordering) = (u32::MAX, 0);
+        }
         let received = &mut path.received;
         let (previous_deadline, is_isolated) = (received.deadline(), received.is_isolated(now));
         received.insert(now, number, is_ack_eliciting, policy);
