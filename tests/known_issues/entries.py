@@ -67,9 +67,9 @@ def create_lab_run(name, arguments, reason, strict=False, marks=()):
     return create_entry(name, f"run_lab.py {arguments}", reason, strict, marks)
 
 
-def create_lab_regression(name, arguments):
+def create_lab_regression(name, arguments, marks=()):
     """A run in which every promise must hold."""
-    return pytest.param(["run_lab.py", *arguments.split()], id=name)
+    return pytest.param(["run_lab.py", *arguments.split()], id=name, marks=marks)
 
 
 def run_entry(command):
@@ -81,7 +81,7 @@ def run_entry(command):
         check=False,
     )
     if result.returncode == NO_RESULT_CODE:
-        pytest.skip(f"{command} was killed before it had a result")
+        pytest.skip(f"{command} has no valid result")
     if result.returncode not in (0, KNOWN_FAILURE_CODE):
         raise RuntimeError(
             f"the set-up of {command} failed with exit code {result.returncode}"

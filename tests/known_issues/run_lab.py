@@ -5,7 +5,7 @@ Usage: run_lab.py explore SEED...
        run_lab.py tun SCENARIO SCALE
        run_lab.py programs SCENARIO SEED...
 
-Exits with 0 if every promise holds, 11 if flows stall, 12 if a `tun` run is killed, and another code if
+Exits with 0 if every promise holds, 11 if flows stall, 12 if a `tun` run is killed or stalls with a late generator, and another code if
 a run has no result or breaks another promise. A stall that a scenario only sets a goal for counts too.
 """
 
@@ -59,6 +59,9 @@ def list_scenario_failures(scenario: str, report_path: Path, *options: str) -> s
     }
     if report["valid"] or not failures & STALL_METRICS:
         return failures
+    if "--tun" in options and "integrity_error_count" not in failures:
+        # A generator that is late causes stalls itself.
+        sys.exit(NO_RESULT_CODE)
     # A collapse closes connections, and its late generator distorts all that depends on event times.
     return failures & (STALL_METRICS | {"integrity_error_count"})
 

@@ -5,7 +5,7 @@ from entries import (
     NEEDS_WHOLE_MACHINE,
     create_check,
     create_entry,
-    create_lab_run,
+    create_lab_regression,
     create_regression,
     run_entry,
 )
@@ -34,7 +34,7 @@ ENTRIES = [
     create_check("stalls.check_gateway_crash_on_satellite", "the verdict and the handshake take too many round trips"),
     create_check("stalls.check_class_failover_on_satellite", "the verdict on a live gateway takes twice as long"),
     create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link a gap of", "a noq client may answer too late to keep its path"),
-    create_lab_run("nat_reboot_at_full_size", "tun nat_reboot 1", "the run saturates the machine", marks=NEEDS_WHOLE_MACHINE),
+    create_lab_regression("nat_reboot_at_full_size", "tun nat_reboot 1", marks=NEEDS_WHOLE_MACHINE),
 ]
 # fmt: on
 

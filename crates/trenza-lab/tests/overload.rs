@@ -141,17 +141,84 @@ fn unreported_delay_multiplies_the_packet_rate_by_less_than_six() {
     );
 }
 
+/// Release 0.5's feeds keep these nodes 80% busy. Each seed is a test, so that none hides another's regression.
+fn check_nat_reboot_on_busy_nodes(seed_offset: u64) {
+    let mut scenario = load_sparse_fleet();
+    scenario.seed += seed_offset;
+    scenario.node_limit.as_mut().unwrap().packets_per_s = 1540;
+    let report = simulate_scenario(scenario);
+    assert!(report.is_success(), "{report}");
+}
+
 #[test]
-#[should_panic(expected = "FAIL promise recovery_violation_count")]
-fn known_issue_no_flow_stalls_at_a_nat_reboot_on_nodes_that_feeds_keep_80_percent_busy() {
-    // Some seeds pass.
-    for seed_offset in 0..5 {
+fn no_flow_stalls_at_a_nat_reboot_on_busy_nodes_with_seed_offset_0() {
+    check_nat_reboot_on_busy_nodes(0);
+}
+
+#[test]
+fn no_flow_stalls_at_a_nat_reboot_on_busy_nodes_with_seed_offset_1() {
+    check_nat_reboot_on_busy_nodes(1);
+}
+
+#[test]
+fn no_flow_stalls_at_a_nat_reboot_on_busy_nodes_with_seed_offset_2() {
+    check_nat_reboot_on_busy_nodes(2);
+}
+
+#[test]
+fn no_flow_stalls_at_a_nat_reboot_on_busy_nodes_with_seed_offset_3() {
+    check_nat_reboot_on_busy_nodes(3);
+}
+
+#[test]
+fn no_flow_stalls_at_a_nat_reboot_on_busy_nodes_with_seed_offset_4() {
+    check_nat_reboot_on_busy_nodes(4);
+}
+
+/// The packets that the nodes receive and send for each vehicle in the 4 s from the first rebinding, beyond the usual ones.
+fn count_packets_of_a_rebinding() -> [f64; 2] {
+    const WINDOW_S: f64 = 4.0;
+    let [steady, rebound] = [0, 1].map(|fault_count| {
         let mut scenario = load_sparse_fleet();
-        scenario.seed += seed_offset;
-        scenario.node_limit.as_mut().unwrap().packets_per_s = 1540;
+        scenario.faults.truncate(fault_count);
+        (scenario.warmup_s, scenario.duration_s) = (45.0, 45.0 + WINDOW_S + scenario.drain_s);
+        scenario.node_limit.as_mut().unwrap().packets_per_s = 1_000_000;
+        scenario.checks = Vec::new();
         let report = simulate_scenario(scenario);
-        assert!(report.is_success(), "seed_offset = {seed_offset}: {report}");
-    }
+        let rates = [
+            report.backend.received_packets_per_s,
+            report.backend.sent_packets_per_s,
+        ];
+        rates.map(|rate| rate * WINDOW_S / report.vehicle_count as f64)
+    });
+    [0, 1].map(|index| rebound[index] - steady[index])
+}
+
+/// A primary and a standby need at least two responses and four challenges. Release 0.5 receives 7 packets and sends 14.
+#[test]
+fn storm_of_rebindings_costs_few_packets() {
+    let [received_count, sent_count] = count_packets_of_a_rebinding();
+    assert!(
+        received_count < 5.5 && sent_count < 10.0,
+        "received_count = {received_count}, sent_count = {sent_count}"
+    );
+}
+
+/// A worker in a storm does not acknowledge to an address that its client seems to have left.
+#[test]
+fn forged_copies_in_a_storm_of_rebindings_neither_move_nor_stall_a_connection() {
+    let mut scenario = load_sparse_fleet();
+    let fault = "kind = 'spoofed_copy' \n at_s = 44 \n duration_s = 5 \n vehicle_fraction = 0.2 \n copy_percent = 100 \n copy_offset_ms = -10";
+    scenario.faults.truncate(1);
+    scenario.faults[0].vehicle_fraction = Some(0.5);
+    scenario.faults.push(toml::from_str(fault).unwrap());
+    scenario.duration_s = 70.0;
+    scenario.checks.push(Check {
+        max: Some(0.0),
+        ..Check::new(Level::Promise, Metric::SpoofedMigrationCount)
+    });
+    let report = simulate_scenario(scenario);
+    assert!(report.is_success(), "{report}");
 }
 
 /// The feeds fit the nodes only without their copies. With those, there are about 1,800 stalls.
@@ -161,7 +228,7 @@ fn feeds_shed_their_copies_on_nodes_that_cannot_carry_them() {
     scenario.node_limit.as_mut().unwrap().packets_per_s = 1150;
     (scenario.duration_s, scenario.faults) = (55.0, Vec::new());
     scenario.checks = vec![Check {
-        max: Some(600.0),
+        max: Some(100.0),
         ..create_stall_check([35.0, 50.0])
     }];
     let report = simulate_scenario(scenario);

@@ -117,6 +117,8 @@ impl Connection {
                 sealed.requests_immediate_ack,
                 extra_delay.is_zero(),
             );
+            let may_be_late = !extra_delay.is_zero() || link.is_feed_queue_delayed(now);
+            link.health.on_tracked_packet_sent(now, may_be_late);
             let info = SentInfo {
                 time: now,
                 size,

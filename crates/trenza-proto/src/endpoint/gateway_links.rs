@@ -338,7 +338,11 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
         .iter()
         .filter_map(|id| {
             let link = context.links.get(*id).filter(|link| is_primary(link))?;
-            let rtt = link.get_current_rtt().saturating_sub(STANDBY_RTT_MARGIN);
+            // A queue at the gateway delays all links alike, and must not make each of them the one to probe.
+            let rtt = match link.is_feed_queue_delayed(context.now) {
+                true => Duration::ZERO,
+                false => link.get_current_rtt().saturating_sub(STANDBY_RTT_MARGIN),
+            };
             Some((rtt.max(link.rtt.min()), *id))
         })
         .min();

@@ -131,6 +131,11 @@ impl Core {
                 .update_health(now, id, |health| health.handle_timeout(now, probe_timeout));
             return None;
         }
+        if link.validation.expire_deferral(now) {
+            context.links.mark_changed(id);
+            context.links.mark_ready(id);
+            return None;
+        }
 
         let has_members = !link.members.is_empty() && !link.is_down();
         let mut probe_time = if has_members {
@@ -192,6 +197,7 @@ impl Core {
             let deadline = send_time
                 .min(stall_probe_time)
                 .min(probe_time)
+                .min(link.validation.get_deferral_end())
                 .min(link.health.failure_deadline(probe_timeout));
             timers.arm(now, TimerOwner::Link(id), &mut link.timer, deadline);
             return None;

@@ -52,7 +52,9 @@ impl Link {
         let (health, delay) = (&self.health, self.overload.get_queue_delay(now));
         let share_time = match health.state() {
             LinkHealth::Healthy => {
-                let deferral = (2 * SHORT_QUEUE_FACTOR * delay).min(MAX_PROBE_DEFERRAL + delay);
+                // A receiver's rebinding passes a delayed feed queue twice, which leaves the bound no time for more.
+                let extension = delay * u32::from(!self.is_feed_queue_delayed(now));
+                let deferral = (2 * SHORT_QUEUE_FACTOR * delay).min(MAX_PROBE_DEFERRAL + extension);
                 health.last_probe().max(health.latest_round_trip()) + deferral
             }
             LinkHealth::Suspect => health.last_probe() + MAX_SILENCE_COST,

@@ -40,6 +40,10 @@ pub(crate) struct Health {
     last_progress: Instant,
     received_probe_bytes: u64,
     last_probe: Instant,
+    /// When the latest packet was sent whose acknowledgment has a timeout.
+    last_tracked_packet: Instant,
+    /// The same for such a packet that was the only one to wait for the answer of a busy gateway.
+    last_lone_packet: Instant,
     /// When the spacing of probes has allowed the first one of a suspect link, at the latest.
     retry_time: Instant,
     last_received: Instant,
@@ -76,6 +80,8 @@ impl Health {
             last_progress: Instant::ZERO,
             received_probe_bytes: 0,
             last_probe: now,
+            last_tracked_packet: Instant::ZERO,
+            last_lone_packet: Instant::ZERO,
             retry_time: Instant::ZERO,
             last_received: Instant::ZERO,
             received_count: 0,

@@ -1,6 +1,6 @@
 //! The validation of a link's address and MTU, which one connection performs for all of them.
 
-use crate::ConnectionHandle;
+use crate::{ConnectionHandle, Instant};
 
 #[derive(Default)]
 pub(crate) struct LinkValidation {
@@ -9,6 +9,8 @@ pub(crate) struct LinkValidation {
     validator: Option<ConnectionHandle>,
     /// Server: the address is validated, but not the MTU.
     needs_padded_challenge: bool,
+    /// Server: no padded challenge is sent before this time.
+    deferral_end: Option<Instant>,
 }
 
 impl LinkValidation {
@@ -39,7 +41,21 @@ impl LinkValidation {
     }
 
     pub(crate) fn needs_padded_challenge(&self) -> bool {
-        self.needs_padded_challenge
+        self.needs_padded_challenge && self.deferral_end.is_none()
+    }
+
+    /// Server: suspends `needs_padded_challenge` until `time`.
+    pub(crate) fn defer_mtu_validation(&mut self, time: Instant) {
+        self.deferral_end = Some(time);
+    }
+
+    pub(crate) fn get_deferral_end(&self) -> Instant {
+        self.deferral_end.unwrap_or(Instant::NEVER)
+    }
+
+    /// Returns whether a deferral has ended, in which case the members have to update their paths.
+    pub(crate) fn expire_deferral(&mut self, now: Instant) -> bool {
+        self.deferral_end.take_if(|time| *time <= now).is_some()
     }
 
     pub(crate) fn set_mtu_validated(&mut self, is_validated: bool) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use crate::Instant;
 
 /// A longer queue makes probes overdue on the fastest links, and their retransmissions add to it.
-pub(super) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
+pub(crate) const MAX_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// Datagrams that arrived in one burst would otherwise predict an unbounded delay.
 const MAX_LOAD_FACTOR: f32 = 4.0;
 

@@ -6,20 +6,25 @@
 //!
 #![doc = include_str!("design.md")]
 
+mod feed_delay;
 mod input;
 mod limits;
 mod load;
+mod rebindings;
 #[cfg(test)]
 mod tests;
 mod upstream;
 
 use std::time::Duration;
 
+use self::feed_delay::FeedDelay;
+pub(crate) use self::input::MAX_QUEUE_DELAY;
+use self::input::QueueMeter;
 pub use self::input::{InputQueue, InputSample};
-use self::input::{MAX_QUEUE_DELAY, QueueMeter};
 pub(crate) use self::limits::MIN_BULK_RATE;
 use self::limits::{Limits, MAX_BULK_RATE, Round};
 pub(crate) use self::load::Load;
+use self::rebindings::RebindingMeter;
 pub(crate) use self::upstream::LinkMeter;
 use self::upstream::UpstreamMeter;
 use crate::Instant;
@@ -51,6 +56,10 @@ pub(crate) struct Report {
 pub(crate) struct OverloadController {
     /// Indexed by `InputQueue`.
     queues: [QueueMeter; 2],
+    feed_delay: FeedDelay,
+    /// How long the latest datagram that was read had waited in its queue.
+    input_wait: Duration,
+    pub(crate) rebindings: RebindingMeter,
     upstream: UpstreamMeter,
     limits: Limits,
     has_enough_clients: bool,
@@ -70,7 +79,16 @@ pub(crate) struct OverloadController {
 impl OverloadController {
     pub(crate) fn record_input(&mut self, now: Instant, queue: InputQueue, sample: InputSample) {
         self.queues[queue as usize].record_sample(now, sample);
-        if self.has_enough_clients && (sample.drop_count > 0 || self.is_queue_delayed(queue)) {
+        self.input_wait = sample.delay;
+        if queue == InputQueue::Feed {
+            let delay = self.queues[queue as usize].get_excessive_delay();
+            (self.feed_delay).record_sample(now, delay, self.rebindings.is_storm(now));
+        }
+        if self.has_enough_clients
+            && (sample.drop_count > 0
+                || self.is_queue_delayed(queue)
+                || self.feed_delay.has_report(now))
+        {
             self.report_end = now + REPORT_LIFETIME;
             self.is_report_measured = true;
         }
@@ -100,6 +118,15 @@ impl OverloadController {
 
     pub(crate) fn is_queue_delayed(&self, queue: InputQueue) -> bool {
         !self.queues[queue as usize].get_excessive_delay().is_zero()
+    }
+
+    pub(crate) fn get_input_wait(&self) -> Duration {
+        self.input_wait
+    }
+
+    /// Whether feeds wait for the worker or soon may, so that work for which no flow waits has to yield.
+    pub(crate) fn must_save_work(&self, now: Instant) -> bool {
+        self.rebindings.is_storm(now) || self.feed_delay.is_held(now)
     }
 
     /// When the timer for `deadline` of a connection in `queue` expires. What has arrived by a deadline
@@ -132,8 +159,11 @@ impl OverloadController {
             && (self.is_report_measured || !self.upstream.is_outside_queue(link));
         let presumed_delay = self.presumed_delay * u32::from(now < self.presumption_end);
         is_due.then(|| Report {
-            queue_delay: self.get_queue_delay().max(presumed_delay),
-            bulk_rate: match self.is_queue_delayed(InputQueue::Feed) {
+            queue_delay: self
+                .get_queue_delay()
+                .max(presumed_delay)
+                .max(self.feed_delay.get_held_delay(now)),
+            bulk_rate: match self.feed_delay.is_held(now) {
                 true => FEED_DELAY_BULK_RATE,
                 false => self.limits.bulk_rate(),
             },

@@ -21,6 +21,11 @@ impl AckDelay {
         }
     }
 
+    /// Only a busy server and its clients agree on the long delay.
+    pub(crate) fn is_long_delay_agreed(self) -> bool {
+        self.is_long_delay_agreed
+    }
+
     pub(crate) fn get_for_size(self, size: usize) -> Duration {
         if self.is_long_delay_agreed && size >= MIN_PROMPT_SIZE {
             MAX_ACK_DELAY

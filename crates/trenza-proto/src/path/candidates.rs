@@ -97,6 +97,12 @@ impl Path {
             .any(|candidate| candidate.is_target)
     }
 
+    /// Whether the path has a target, and neither a packet nor its duplicate has come from the own address since.
+    pub(crate) fn has_left_own_address(&self) -> bool {
+        let checks = self.checks.as_ref().filter(|_| self.has_target());
+        checks.is_some_and(|checks| !checks.is_own_address_alive && !checks.is_raced)
+    }
+
     /// Client: whether `route` leads to the path's server, or is being probed.
     pub(crate) fn is_known_source(&self, route: FourTuple) -> bool {
         self.route.remote == route.remote

@@ -5,6 +5,7 @@ use std::time::Duration;
 use super::AckDelay;
 use crate::Instant;
 use crate::link::{Link, LinkHealth, Links};
+use crate::overload::MAX_QUEUE_DELAY;
 use crate::packet_space::SentPacket;
 use crate::path::{Path, PathTable};
 
@@ -49,7 +50,12 @@ impl LossDetector {
             + self
                 .peer_ack_delay
                 .get_for_packet(packet.info.size, packet.requests_immediate_ack);
+        // A busy gateway does not report a short queue. A sparse flow's few RTT samples do not show it either.
+        let is_exposed = packet.requests_immediate_ack
+            && self.peer_ack_delay.is_long_delay_agreed()
+            && path.sent.len() == 1;
         timeout
+            + MAX_QUEUE_DELAY * u32::from(is_exposed)
             + path.get_backoff(timeout)
             + link.overload.get_ack_allowance(packet.info.time, &link.rtt)
     }
@@ -150,7 +156,7 @@ mod tests {
         for (size, is_immediate, expected) in [
             (100, false, LONG_DELAY),
             (1200, false, MAX_ACK_DELAY),
-            (100, true, Duration::ZERO),
+            (100, true, MAX_QUEUE_DELAY),
         ] {
             let (path, link) = create_path(size, is_immediate);
             assert_eq!(

@@ -190,6 +190,8 @@ pub(crate) struct Candidate {
     /// Sequence number of our connection ID in the latest packet from the address.
     pub(super) local_sequence: Option<u32>,
     pub(super) is_ack_due: bool,
+    /// Whether a packet has come from the address since the latest acknowledgment to it.
+    pub(super) has_unacknowledged_packet: bool,
     pub(super) last_received: Instant,
     pub(super) packet_count: u32,
     /// Whether this is the last candidate from which anything but a duplicate came.
@@ -219,6 +221,7 @@ impl Candidate {
             own_id: None,
             local_sequence: None,
             is_ack_due: false,
+            has_unacknowledged_packet: false,
             last_received: now,
             packet_count: 0,
             has_newest_packet: false,

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use trenza_proto::{Class, Direction};
+use trenza_emulator::RebindMode;
+use trenza_proto::{Class, Direction, InputQueue, InputSample};
 
 use crate::feed::{Feed, measure_rate, run_feeds};
 use crate::network::{Network, Setup, build_link, milliseconds};
@@ -118,5 +119,56 @@ fn grouped_acknowledgments_are_sent_within_the_delay() {
                 .retransmitted_bytes,
             0
         );
+    }
+}
+
+#[test]
+fn sparse_feed_needs_no_idle_probe_while_its_acknowledgment_is_delayed() {
+    let mut network = start_network(BUSY_CONNECTION_COUNT);
+    let pair = network.connect(Class::Realtime);
+    let mut feeds = [Feed::start(
+        &mut network,
+        pair,
+        true,
+        200,
+        milliseconds(350),
+    )];
+    run_feeds(&mut network, &mut feeds, Duration::from_secs(3));
+    let count_received = |network: &Network| network.nodes[0].workers[0].stats().received_datagrams;
+    let before = count_received(&network);
+    run_feeds(&mut network, &mut feeds, 40 * milliseconds(350));
+    // Each of the 40 samples takes both links.
+    let count = count_received(&network) - before;
+    assert!(count < 110, "{count} datagrams");
+}
+
+#[test]
+fn mtu_of_a_rebound_link_is_validated_later_while_feeds_wait() {
+    for (delay_ms, expected_counts) in [(0, [1, 0]), (100, [0, 1])] {
+        let mut network = Setup::new([build_link(10_000, 30, 0.0)], 1, 1).start();
+        let pair = network.connect(Class::Realtime);
+        network.run_for(Duration::from_secs(6));
+        for step in (0..400).rev() {
+            let sample = InputSample {
+                delay: milliseconds(delay_ms),
+                drop_count: 0,
+                has_backlog: step > 0,
+            };
+            let now = network.instant();
+            network.nodes[0].workers[0].record_input(now, InputQueue::Feed, sample);
+            network.run_for(milliseconds(1));
+        }
+        let old_address = network.server_datagrams.last().unwrap().0;
+        network.links[0].rebind(network.now, RebindMode::AddressAndPort);
+        let mut feeds = [Feed::start(&mut network, pair, true, 20, milliseconds(500))];
+        let counts = [3, 20].map(|duration_s| {
+            network.server_datagrams.clear();
+            let age = run_feeds(&mut network, &mut feeds, Duration::from_secs(duration_s));
+            assert!(age < milliseconds(20), "{age:?}");
+            (network.server_datagrams.iter())
+                .filter(|(address, length)| *address != old_address && *length >= 1200)
+                .count()
+        });
+        assert_eq!(counts, expected_counts, "delay_ms = {delay_ms}");
     }
 }

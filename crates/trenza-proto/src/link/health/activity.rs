@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::probes::{SPARE_PROBE_INTERVAL, STANDBY_PROBE_INTERVAL};
 use super::{LinkHealth, ProbeRole};
 use crate::Instant;
-use crate::link::{LinkId, Links, PeerId};
+use crate::link::{Link, LinkId, Links, PeerId};
 
 /// The standby gateway gets one probe for this much traffic with the primary, which adds about 1%.
 const BYTES_PER_STANDBY_PROBE: f64 = 8192.0;
@@ -48,13 +48,14 @@ pub(crate) struct ActivityMeter {
     /// The bytes that the primary gateway's links had carried at `period_start`.
     byte_count: u64,
     last_active_time: Instant,
-    has_rebinding: bool,
+    /// Whether a link to the primary was rebound in the present period, and in the previous one.
+    has_rebinding: [bool; 2],
 }
 
 impl ActivityMeter {
-    /// Probes the standby gateway in the next period, so that it learns the new address.
+    /// Probes the standby gateway at the end of the next period, unless that has shown it the new address.
     pub(crate) fn record_rebinding(&mut self) {
-        self.has_rebinding = true;
+        self.has_rebinding[0] = true;
     }
 
     /// Whether the present period has ended. The meter has no timer: a client that sends or probes wakes up anyway.
@@ -81,10 +82,17 @@ impl ActivityMeter {
                 && link.policy() == Default::default()
                 && link.health.state() == LinkHealth::Healthy
         });
+        let [has_new_rebinding, needs_probe] = self.has_rebinding;
+        self.has_rebinding = [false, has_new_rebinding];
+        let period_start = self.period_start;
         let activity = self.finish_period(now, byte_count, has_spare_link);
         for id in SmallVec::<[LinkId; 8]>::from_iter(links.iter().map(|(id, _)| id)) {
             if (links.get_mut(id)).is_some_and(|link| link.health.set_activity(activity)) {
                 links.mark_ready(id);
+            }
+            if needs_probe && links.get(id).map(Link::probe_role) == Some(ProbeRole::StandbyGateway)
+            {
+                links.request_probe(id, period_start);
             }
         }
     }
@@ -104,10 +112,7 @@ impl ActivityMeter {
             standby_interval: interval.clamp(SPARE_PROBE_INTERVAL, max_interval),
             is_dormant: has_spare_link && now - self.last_active_time >= DORMANCY_DELAY,
         };
-        match std::mem::take(&mut self.has_rebinding) {
-            true => Activity::default(),
-            false => self.activity,
-        }
+        self.activity
     }
 }
 

@@ -152,6 +152,15 @@ impl Health {
         activity != std::mem::replace(&mut self.activity, activity)
     }
 
+    /// Records a packet whose acknowledgment has a timeout, and `may_be_late` because the gateway is busy.
+    pub(crate) fn on_tracked_packet_sent(&mut self, now: Instant, may_be_late: bool) {
+        if std::mem::replace(&mut self.last_tracked_packet, now) <= self.latest_round_trip
+            && may_be_late
+        {
+            self.last_lone_packet = now;
+        }
+    }
+
     pub(crate) fn on_probe_sent(&mut self, now: Instant) {
         self.last_probe = now;
         self.received_count = 0;
@@ -189,7 +198,12 @@ impl Health {
         }
         let last_evidence = self.last_probe.max(self.latest_round_trip);
         let silence = self.last_probe - self.unhealthy_since;
-        let idle_time = last_evidence
+        // A lone packet in flight does an idle probe's job. A late answer would otherwise double a sparse feed's packets.
+        let idle_start = match last_evidence < self.verification_end {
+            true => last_evidence,
+            false => last_evidence.max(self.last_lone_packet),
+        };
+        let idle_time = idle_start
             + match role {
                 _ if last_evidence < self.verification_end => {
                     (probe_timeout / 2).clamp(STALLED_PROBE_INTERVAL, RECOVERY_PROBE_INTERVAL)

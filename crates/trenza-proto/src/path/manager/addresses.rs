@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::PathValidator;
 use crate::context::EndpointContext;
 use crate::link::{LinkHealth, LinkId};
+use crate::overload::InputQueue;
 use crate::path::{AMPLIFICATION_FACTOR, Candidate, PathState, Validation, ValidationResult};
 use crate::{FourTuple, Side};
 
@@ -89,11 +90,14 @@ impl PathValidator<'_> {
         candidate.amplification_budget += AMPLIFICATION_FACTOR * length as u64;
         candidate.packet_count = candidate.packet_count.saturating_add(1);
         candidate.last_received = now;
+        candidate.has_unacknowledged_packet = true;
         candidate.local_sequence = Some(source.local_sequence);
         if candidate.result.is_none() {
             let timeout = VALIDATION_TIMEOUT.max(3 * probe_timeout);
             // A second challenge saves a timeout if one is lost. Our client's probes also cause one.
-            let is_urgent = !(self.owner.has_spare_route && self.owner.has_fleet_extension);
+            let is_urgent = !self.owner.has_fleet_extension
+                || !(self.owner.has_spare_route
+                    || context.overload.is_queue_delayed(InputQueue::Feed));
             let validation = candidate.validation.get_or_insert_with(|| {
                 Validation::new(1 + u8::from(is_urgent), challenge_timeout, timeout)
             });

@@ -135,14 +135,16 @@ impl Path {
     }
 
     /// Server: sends the due acknowledgment to the targets too. The peer may be at a new address only,
-    /// and would stall without it.
-    pub(crate) fn request_target_acks(&mut self) {
+    /// and would stall without it. A worker that `must_save_work` does not repeat the one in a small challenge.
+    pub(crate) fn request_target_acks(&mut self, must_save_work: bool) {
         for candidate in self
             .checks
             .iter_mut()
             .flat_map(|checks| &mut checks.candidates)
         {
-            candidate.is_ack_due = candidate.is_target && candidate.validation.is_some();
+            candidate.is_ack_due = candidate.is_target
+                && candidate.validation.is_some()
+                && (candidate.has_unacknowledged_packet || !must_save_work);
         }
     }
 
@@ -308,6 +310,7 @@ impl PathValidator<'_> {
         let is_padded = max_length == PADDED_LENGTH;
         let challenge = start_challenge(context, candidate.validation.as_mut(), is_padded);
         candidate.is_ack_due = false;
+        candidate.has_unacknowledged_packet &= is_padded || !candidate.is_target;
         Some(ValidationPacket {
             route: candidate.route,
             candidate_index: Some(index),

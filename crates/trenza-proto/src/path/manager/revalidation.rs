@@ -7,7 +7,6 @@ use super::addresses::VALIDATION_TIMEOUT;
 use super::validated_links::SILENCE_THRESHOLD;
 use crate::context::EndpointContext;
 use crate::link::{BASE_MTU, LinkHealth, LinkId, PeerId};
-use crate::overload::InputQueue;
 use crate::path::{Candidate, Validation};
 use crate::{FourTuple, Instant, Side};
 
@@ -94,16 +93,9 @@ impl PathValidator<'_> {
             let probe_timeout = self
                 .owner
                 .get_standard_timeout(context, self.path.link_id());
-            // No flow waits for this validation, so it follows those of the addresses in a storm of rebindings.
-            let start_time = match context.overload.is_queue_delayed(InputQueue::Feed) {
-                true => context.now + VALIDATION_TIMEOUT,
-                false => Instant::ZERO,
-            };
             let validation = &mut self.path.get_checks_mut().validation;
             validation
-                .get_or_insert_with(|| {
-                    create_revalidation(probe_timeout).with_start_time(start_time)
-                })
+                .get_or_insert_with(|| create_revalidation(probe_timeout))
                 .extend_deadline(context.now);
         }
     }

@@ -1,7 +1,9 @@
 //! The link of a validated address, and when one connection's validation serves another.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use rand::RngExt;
 use tracing::debug;
 
 use super::PathValidator;
@@ -15,6 +17,9 @@ use crate::{FourTuple, Instant, Side};
 pub(super) const SILENCE_THRESHOLD: Duration = Duration::from_secs(1);
 /// A link that has been silent for longer is validated again before it gets a new path.
 const VALIDATION_LIFETIME: Duration = Duration::from_secs(30);
+/// No flow waits for the validation of an MTU, so those of a storm of rebindings are spread over this range.
+/// RFC 9000 section 8.2.1 sets no time for it.
+const MTU_VALIDATION_DELAYS: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(20);
 
 /// Follows the rebindings away from `link`, up to but not including the link at `end`.
 fn find_last_successor<'a>(links: &'a Links, mut link: &'a Link, end: FourTuple) -> &'a Link {
@@ -149,10 +154,14 @@ impl PathValidator<'_> {
             link.set_mtu_validated(is_padded);
             if is_size_suspect {
                 link.mtu.suspect_base_size(now);
+            } else if !is_padded && context.overload.must_save_work(now) {
+                let delay = context.rng.random_range(MTU_VALIDATION_DELAYS);
+                link.validation.defer_mtu_validation(now + delay);
             }
         }
         if let Some(old) = rebound {
             record_rebinding(&mut context.links, now, old, link);
+            context.overload.rebindings.record_rebinding(now);
         }
         Some(link)
     }

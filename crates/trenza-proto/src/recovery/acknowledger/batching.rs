@@ -62,6 +62,10 @@ impl Acknowledger<'_> {
         }
         let received = &mut path.received;
         let (previous_deadline, is_isolated) = (received.deadline(), received.is_isolated(now));
+        if is_isolated {
+            // The wait in the worker's queue counts as delay, so that a short queue causes no timeout.
+            policy.max_delay -= context.overload.get_input_wait().min(policy.max_delay / 2);
+        }
         received.insert(now, number, is_ack_eliciting, policy);
         received.record_payload_length(payload_length);
         let deadline = received.deadline();

@@ -66,8 +66,9 @@ impl<'a> Acknowledger<'a> {
         index: usize,
     ) -> Option<usize> {
         let path = self.paths.get_mut(index)?;
+        let must_save_work = path.is_validating() && context.overload.must_save_work(context.now);
         if context.side == Side::Server {
-            path.request_target_acks();
+            path.request_target_acks(must_save_work);
         }
         let health = path
             .get_sending_link(&context.links)
@@ -75,7 +76,9 @@ impl<'a> Acknowledger<'a> {
         if matches!(health, Some(LinkHealth::Healthy | LinkHealth::Unproven))
             || (health.is_some() && path.ack.is_pinned)
         {
-            return Some(index);
+            // Only the target's copy can arrive, unless every packet from the client was replaced with a forgery.
+            let is_futile = must_save_work && path.has_left_own_address();
+            return (!is_futile).then_some(index);
         }
         let best =
             Ranking::for_control(context.now, self.paths, &context.links, Class::Realtime).best();
@@ -98,7 +101,9 @@ impl<'a> Acknowledger<'a> {
             path.received.cancel_ack();
         }
         // A suspect link has usually lost only one packet, and the other path may be much slower.
-        if ack_path_index != Some(index) && path.get_working_link(&context.links).is_some() {
+        if ack_path_index.is_some_and(|other| other != index)
+            && path.get_working_link(&context.links).is_some()
+        {
             path.request_pinned_ack(context.now);
         }
     }
