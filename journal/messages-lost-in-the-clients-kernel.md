@@ -16,4 +16,8 @@
 
 **Cost.** Up to 4 MiB of the kernel's memory for each such connection, within `net.ipv4.tcp_mem`. An open LAN client that is blocked that long gets the larger buffer too.
 
-**Test.** `messages_that_wait_only_for_a_slow_service_do_not_expire`.
+**A buffer that cannot hold the message.** The buffer gets at most half of the maximum of `net.ipv4.tcp_rmem`. With 6 MiB there, an independent check, by a model, lost 8 of 60 messages of 3.9 MB that waited for a slow link:
+the buffer had grown to its limit at once, and the rest died 255 s later. It now grows by 256 KiB after each 100 s without data, and each step restarts the client's timer. So such a message lasts about 20 minutes, and most
+take less kernel memory. Beyond that, only a larger `tcp_rmem` helps. Reading the excess would have taken 36 MB in that check, and 24 MiB are allowed.
+
+**Tests.** `messages_that_wait_only_for_a_slow_service_do_not_expire`, `messages_that_exceed_the_largest_receive_buffer_outlast_a_long_wait`.

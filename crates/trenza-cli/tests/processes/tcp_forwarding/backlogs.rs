@@ -12,6 +12,7 @@ use super::*;
 use crate::connector::raise_descriptor_limit;
 use crate::link_costs::edit_tables;
 use crate::resources::read_status_kib;
+use crate::socket_addresses::run_in_namespace;
 use crate::support::{PROGRAM, set_outages};
 
 const RECORDS_STATE: &str = "/forwards/1/state";
@@ -309,6 +310,39 @@ fn messages_that_wait_only_for_a_slow_service_do_not_expire() {
     (0..100).for_each(|_| send_message(&testbed, &message));
     sleep(Duration::from_secs(400));
     (0..100).for_each(|_| assert!(receive_message(&testbed) == message));
+}
+
+/// A receive buffer holds at most 1.5 MiB, so the end of each message stays in its client's closed socket.
+#[test]
+#[ignore = "needs root, and takes 460 s"]
+fn messages_that_exceed_the_largest_receive_buffer_outlast_a_long_wait() {
+    const MESSAGE_COUNT: usize = 4;
+    let script = "echo 4096 131072 3145728 > /proc/sys/net/ipv4/tcp_rmem";
+    run_in_namespace(script, || {
+        let testbed = start_testbed_with_links(&[(0.0, false)], true);
+        let set_rate = |rate| {
+            let config = LinkConfig::new(rate, 20_000_000, Duration::from_millis(40));
+            (testbed.network).update_link(0, 0, |link, now| link.set_config(now, config.clone()));
+        };
+        set_rate(32_000);
+        let message = generate_bytes(2_200_000);
+        for _ in 0..MESSAGE_COUNT {
+            (testbed.dial(0, Service::Records).unwrap())
+                .write_all(&message)
+                .unwrap();
+        }
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                sleep(Duration::from_secs(450));
+                set_rate(20_000_000);
+            });
+            for _ in 0..MESSAGE_COUNT {
+                let server = testbed.accept(Service::Records).unwrap();
+                (server.set_read_timeout(Some(Duration::from_secs(500)))).unwrap();
+                assert!(read_to_end(&server) == message);
+            }
+        });
+    });
 }
 
 /// The link needs over a minute for them, and each stream's own ping waits behind the others.

@@ -34,7 +34,11 @@ const RETRANSMISSION_DELAY: Duration = Duration::from_millis(300);
 /// A feed that is blocked for less than this gets no larger buffer, which would add to its age.
 const MAX_BLOCKED_DURATION: Duration = Duration::from_secs(100);
 /// The default maximum of `net.ipv4.tcp_wmem`, which bounds what a closed socket can hold, and a receive buffer.
-const MAX_SEND_BUFFER_LENGTH: libc::c_int = (4 << 20) + (256 << 10);
+const MAX_SEND_BUFFER_LENGTH: u64 = (4 << 20) + (256 << 10);
+/// Linux keeps a window closed until a sixteenth of the buffer is free (`__tcp_select_window`).
+const GROWTH_STEP_LENGTH: u64 = 256 << 10;
+/// A growth that has not opened the window is one step larger after this time.
+const GROWTH_STEP_INTERVAL: Duration = Duration::from_secs(10);
 /// A client that sends in bursts is open if it is idle for a third of this time, without a loss.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
 
@@ -147,19 +151,30 @@ impl ProgramSocket {
         })
     }
 
-    /// Makes room in the kernel for the rest of a message that flow control has held back for long. The
-    /// client's kernel discards a closed socket after 4 to 6 minutes of that (`tcp_orphan_retries`).
+    /// Makes room in the kernel for more of a message that flow control has held back for long. The client's
+    /// kernel discards a closed socket after 4 to 6 minutes of that (`tcp_orphan_retries`). Each step restarts
+    /// that time, which matters where `net.ipv4.tcp_rmem` leaves no room for the whole message.
     pub fn unblock_closed_client(&self) {
         if self.is_long_blocked() && !self.has_fin() {
+            let delay = self.measure_data_age().saturating_sub(MAX_BLOCKED_DURATION);
+            let step_count = 1 + delay.as_secs() / GROWTH_STEP_INTERVAL.as_secs();
+            let length = self.count_unread_bytes() + step_count * GROWTH_STEP_LENGTH;
+            let length = length.min(MAX_SEND_BUFFER_LENGTH) as libc::c_int;
             // After a failure the message only waits as before.
-            let _ = grow_receive_buffer(&SockRef::from(&self.stream), MAX_SEND_BUFFER_LENGTH);
+            let _ = grow_receive_buffer(&SockRef::from(&self.stream), length);
         }
     }
 
+    fn measure_data_age(&self) -> Duration {
+        Duration::from_millis(
+            self.read_info()
+                .map_or(0, |info| info.tcpi_last_data_recv)
+                .into(),
+        )
+    }
+
     fn is_long_blocked(&self) -> bool {
-        let data_age_ms = self.read_info().map_or(0, |info| info.tcpi_last_data_recv);
-        Duration::from_millis(data_age_ms.into()) >= MAX_BLOCKED_DURATION
-            && self.count_unread_bytes() > 0
+        self.measure_data_age() >= MAX_BLOCKED_DURATION && self.count_unread_bytes() > 0
     }
 
     fn classify_closed_client(&self) -> ClientState {
