@@ -101,7 +101,12 @@ impl Adoption<'_> {
     }
 
     fn list_claims(&self, record: &StoreRecord) -> Vec<StoreClaim> {
-        [record.list_claims(), self.peer_claims.clone()].concat()
+        [
+            &record.list_claims()[..],
+            &record.former_pins,
+            &self.peer_claims,
+        ]
+        .concat()
     }
 
     /// The result also succeeds each claimed store that is related to `ancestors`.

@@ -23,6 +23,7 @@ pub const RECORD_NAME: &str = "upload-store";
 /// Releases without an ID file keep an empty directory `<marker>` here for each gateway, and
 /// c840116 also `<marker>.<generation>`.
 const MARKER_DIRECTORY: &str = ".trenza/gateways";
+const MAX_FORMER_PIN_COUNT: usize = 8;
 const GENERATION_PREFIX: &[u8] = br#"{"pin_generation":""#;
 
 /// The default is the record of a gateway that has used no store.
@@ -41,6 +42,9 @@ pub struct StoreRecord {
     generation: u64,
     /// The last claim of a peer or of `trenza store` that has excluded this gateway's directory.
     pub conflict: Option<StoreClaim>,
+    /// The last pins of the unrelated stores that this gateway has left, newest first. No peer learns of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_pins: Vec<StoreClaim>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     id_file_handle: Option<FileHandle>,
     /// The marker of the first pin. Each failed attempt at that would otherwise leave a file in the store.
@@ -71,7 +75,10 @@ impl StoreRecord {
 
     /// Returns the record for `pin` in `root`, which is at the normalized `path`.
     pub fn with_pin(&self, path: &str, root: &RootDirectory, pin: StoreClaim) -> Self {
+        let former_pins = (self.pin.iter().chain(&self.former_pins))
+            .filter(|former| !former.store.is_related_to(&pin.store));
         Self {
+            former_pins: former_pins.take(MAX_FORMER_PIN_COUNT).cloned().collect(),
             path: path.to_owned(),
             marker: hex::encode(pin.marker),
             pin_generation: format!("{:020}", pin.generation),

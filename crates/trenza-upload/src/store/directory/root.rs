@@ -303,7 +303,8 @@ impl StoreRoot {
         store: &StoreId,
         record: &mut StoreRecord,
     ) -> Result<()> {
-        if let Some((_, conflict)) = find_conflict(root, store, record.list_claims())? {
+        let own_claims = [record.list_claims(), record.former_pins.clone()].concat();
+        if let Some((_, conflict)) = find_conflict(root, store, own_claims)? {
             bail!(Refusal::Conflict(conflict).into_error());
         }
         for (source, claims) in self.claims.list_peer_claims() {

@@ -263,3 +263,24 @@ fn a_gateway_can_change_to_a_store_of_a_lower_epoch() {
     assert_upload_saved(&testbed, "second");
     run_shell(&testbed, "test -f other/ambulance-001/second");
 }
+
+#[test]
+fn a_replaced_original_stays_refused_after_the_use_of_another_store() {
+    let mut testbed = start_clean_testbed(1, 1);
+    assert_upload_saved(&testbed, "first");
+    run_shell(&testbed, "cp -a uploads copy");
+    for path in ["copy", "other", "uploads"] {
+        (testbed.gateways[0].merge_config(toml::toml! { upload_store = path })).unwrap();
+        if path == "copy" {
+            run_store_command(&testbed.gateways[0], "adopt");
+        }
+        testbed.start().unwrap();
+        match path {
+            "uploads" => assert_upload_refused(&testbed, "has replaced it"),
+            _ => assert_upload_saved(&testbed, &format!("{path}.txt")),
+        }
+    }
+    run_store_command(&testbed.gateways[0], "adopt");
+    testbed.start().unwrap();
+    assert_upload_saved(&testbed, "last");
+}
