@@ -23,7 +23,7 @@ use trenza_wire::status::{
 };
 
 use self::failure::{FailureRecord, RouteSample};
-use self::usage::{Calendar, UsageMeter};
+use self::usage::{Calendar, TimeSource, UsageMeter};
 use crate::config::{AgentConfig, ClassName, LinkConfig, Name};
 
 const METER_INTERVAL: Duration = Duration::from_millis(250);
@@ -184,7 +184,14 @@ impl Links {
         let credentials = self.endpoint.credential_status();
         Calendar {
             unix_time_s: credentials.time.as_secs(),
-            is_lower_bound: credentials.ignores_system_clock,
+            source: match (
+                credentials.ignores_system_clock,
+                credentials.is_time_confirmed,
+            ) {
+                (false, _) => TimeSource::SystemClock,
+                (true, true) => TimeSource::Gateway,
+                (true, false) => TimeSource::LowerBound,
+            },
         }
     }
 

@@ -121,6 +121,11 @@ impl Clock {
         matches!(self.estimate_time(), Estimate::LowerBound(_))
     }
 
+    /// Whether a gateway has stated the time to this process.
+    pub fn is_confirmed(&self) -> bool {
+        self.estimator.lock().has_live_confirmation
+    }
+
     /// The earliest that the true time may be, if the system clock or one gateway's is ahead.
     pub fn get_earliest_time(&self) -> UnixTime {
         UnixTime::since_unix_epoch(

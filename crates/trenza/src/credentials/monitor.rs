@@ -30,6 +30,9 @@ pub struct CredentialStatus {
     pub time: UnixTime,
     /// Whether the system clock is implausible, and `time` is only a lower bound.
     pub ignores_system_clock: bool,
+    /// Whether a gateway has stated the time to this process.
+    #[doc(hidden)]
+    pub is_time_confirmed: bool,
     /// When the endpoint's own chain expires.
     pub not_after: UnixTime,
     /// Whether that is within 30 days. A certificate that a server renews must also be overdue.
@@ -71,6 +74,7 @@ impl CredentialMonitor {
         let status = CredentialStatus {
             time: clock.now(),
             ignores_system_clock: false,
+            is_time_confirmed: false,
             not_after: identity.not_after,
             expires_soon: false,
             expiring_peers: Vec::new(),
@@ -126,6 +130,8 @@ impl CredentialMonitor {
 
     /// Checks the expiry of the endpoint's own `identity`, records the `expiring` peers, and logs what has changed.
     pub fn update_status(&self, identity: &PeerIdentity, mut expiring: Vec<Arc<PeerIdentity>>) {
+        // In this order, so that the time has the confirmation.
+        let is_time_confirmed = self.clock.is_confirmed();
         let (now, is_lower_bound) = (self.clock.now(), self.clock.is_lower_bound());
         expiring.extend_from_slice(&self.other_peers.lock());
         expiring.sort_by(|left, right| get_sort_key(left).cmp(&get_sort_key(right)));
@@ -166,6 +172,7 @@ impl CredentialMonitor {
             _ => {}
         }
         (status.time, status.ignores_system_clock) = (now, is_lower_bound);
+        status.is_time_confirmed = is_time_confirmed;
         (status.not_after, status.expiring_peers) = (identity.not_after, expiring);
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: no change of the clock loses a byte, and only a clock that is trusted starts a new month
 //! early. In doubt a byte counts against the limit.
 //!
-//! While the clock is unset, the latest month continues. After a step back, the bytes of later months count in the
+//! While no clock is known, the latest month continues. After a step back, the bytes of later months count in the
 //! present one. A month also has the bytes of its recent days, which move to their new month if `billing_day` changes.
 
 use std::collections::BTreeMap;
@@ -54,8 +54,16 @@ impl MonthRecord {
 #[derive(Clone, Copy)]
 pub struct Calendar {
     pub unix_time_s: u64,
-    /// Whether the system clock is implausible, so that the true time may be later.
-    pub is_lower_bound: bool,
+    pub source: TimeSource,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum TimeSource {
+    SystemClock,
+    /// The system clock is implausible. One gateway's may be wrong, so it moves no recorded byte.
+    Gateway,
+    /// No gateway has answered either, so the true time may be later.
+    LowerBound,
 }
 
 /// The months from the start of year 0 to the one in which a billing month begins.
@@ -135,9 +143,12 @@ impl UsageMeter {
         }
         self.add_to_month(month, day, &link.name, added);
         self.remove_old_days(&link.name);
-        // A clock that has stepped back over the billing day leaves bytes in the next month.
-        let used_bytes = (self.count_month(month, &link.name))
-            .saturating_add(self.count_month(BillingMonth(month.0 + 1), &link.name));
+        // A clock that has stepped back over the billing day leaves bytes in later months.
+        let records =
+            (self.months.range(month.to_name()..)).filter_map(|(_, links)| links.get(&link.name));
+        let used_bytes = records
+            .map(|each| sum_directions(each.get_total()))
+            .fold(0, u64::saturating_add);
         let (added_bytes, limit_bytes) = (sum_directions(added), link.get_limit_bytes());
         if link.backup {
             self.unsaved_backup_bytes += added_bytes;
@@ -164,8 +175,10 @@ impl UsageMeter {
         let recorded = self.months.range(month.to_name()..);
         let recorded = recorded.filter(|(_, links)| links.contains_key(&link.name));
         let recorded = Vec::from_iter(recorded.filter_map(|(name, _)| BillingMonth::parse(name)));
-        if calendar.is_lower_bound {
-            return recorded.into_iter().fold(month, BillingMonth::max);
+        match calendar.source {
+            TimeSource::SystemClock => {}
+            TimeSource::Gateway => return month,
+            TimeSource::LowerBound => return recorded.into_iter().fold(month, BillingMonth::max),
         }
         // These were counted by a clock that was far ahead, and would otherwise be counted when they come.
         for future in recorded.into_iter().filter(|each| each.0 > month.0 + 1) {
@@ -181,7 +194,7 @@ impl UsageMeter {
     /// While the clock is unset, the latest day of `month` continues.
     fn select_day(&mut self, calendar: Calendar, month: BillingMonth, link: &LinkConfig) -> u64 {
         let day = calendar.unix_time_s / DAY_S;
-        if !calendar.is_lower_bound {
+        if calendar.source != TimeSource::LowerBound {
             return day;
         }
         let start = month
@@ -252,11 +265,6 @@ impl UsageMeter {
         }
     }
 
-    fn count_month(&self, month: BillingMonth, link: &Name) -> u64 {
-        let record = (self.months.get(&month.to_name())).and_then(|links| links.get(link));
-        record.map_or(0, |record| sum_directions(record.get_total()))
-    }
-
     /// The latest two months, which include each link's present one.
     pub fn get_recent_months(&self) -> MonthlyUsage {
         MonthlyUsage::from_iter(self.months.iter().rev().take(2).map(|(month, links)| {
@@ -315,7 +323,7 @@ mod tests {
     ) -> BillingStatus {
         let calendar = Calendar {
             unix_time_s: day.map_or(0, |day| JANUARY_2027_S + (day - 1) * DAY_S),
-            is_lower_bound: day.is_none(),
+            source: day.map_or(TimeSource::LowerBound, |_| TimeSource::SystemClock),
         };
         let added = LinkUsage {
             sent_bytes: bytes / 2,
@@ -325,12 +333,39 @@ mod tests {
     }
 
     #[test]
+    fn a_gateways_wrong_clock_lifts_no_limit_after_its_correction() {
+        for wrong_day in [5, 145] {
+            let (mut meter, link) = (create_meter(), create_link(1, 1000));
+            let steps = [(75, 1000), (wrong_day, 1), (76, 1), (95, 1)];
+            let [_, _, corrected, next_month] = steps.map(|(day, sent_bytes)| {
+                let calendar = Calendar {
+                    unix_time_s: JANUARY_2027_S + day * DAY_S,
+                    source: TimeSource::Gateway,
+                };
+                let added = LinkUsage {
+                    sent_bytes,
+                    received_bytes: 0,
+                };
+                meter.add_bytes(calendar, &link, added)
+            });
+            assert_eq!(
+                (&*corrected.first_date, corrected.limit_reached),
+                ("2027-03-01", true)
+            );
+            assert_eq!(
+                (&*next_month.first_date, next_month.limit_reached),
+                ("2027-04-01", false)
+            );
+        }
+    }
+
+    #[test]
     fn bytes_go_to_the_utc_month_of_their_time() {
         let (mut meter, link) = (create_meter(), create_link(1, 1000));
         for unix_time_s in [0, JANUARY_2027_S - 1, JANUARY_2027_S, JANUARY_2027_S + 1] {
             let calendar = Calendar {
                 unix_time_s,
-                is_lower_bound: false,
+                source: TimeSource::SystemClock,
             };
             meter.add_bytes(
                 calendar,
