@@ -21,7 +21,18 @@ ended together. The streams of one class take turns, so all 4 MiB of the window 
 | The node holds each message until it is whole | Not built. It costs the node 4 MiB for each forward, and an open client's request has no end |
 | One message at a time | Not built. Short ones would get one round trip each, and a service that does not read one would block all |
 | Open every stream, and delay its first write | Not built. A service would close connections that stay idle for minutes |
-| **A message begins once those in transit, apart from the longest, need at most 1.5 s of the link's rate** | Chosen. A fast link keeps its window of 4 MiB. Short messages pass one long one, and one that takes four times its expected time no longer counts |
+| **A message begins once the unacknowledged bytes of those in transit, apart from the longest, need at most 1.5 s of the link's rate** | Chosen. A fast link keeps its window of 4 MiB. Short messages pass one long one, and one that takes four times its expected time no longer counts |
+
+The first version counted a whole message until its confirmation, and 512 KiB for any that filled its socket. That left the link idle, and a stop cut off 9 of 12 messages of 3 MB at 10 Mbit/s, against none now.
+The time for a backlog and its messages' mean delay in seconds, the worst of three runs each:
+
+| Backlog | No limit | Until the confirmation | Unacknowledged bytes |
+| --- | --- | --- | --- |
+| 12 of 400 kB, 2 Mbit/s, 40 ms | 20.4, 20.3 | 20.8, 11.3 | 20.3, 12.1 |
+| The same at 650 ms | 22.9, 22.8 | 35.2, 19.8 | 23.2, 14.1 |
+| 20 of 400 kB, 5 Mbit/s, a service that waits 3 s before it reads | 13.6, 13.6 | 34.9, 18.7 | 14.7, 8.5 |
+| 100 of 5 kB, 256 kbit/s, 650 ms | 20.6, 17.1 | 18.3, 9.9 | 18.7, 10.0 |
+| 200 of 100 kB, 20 Mbit/s, 40 ms | 8.7, 5.1 | 8.7, 5.2 | 8.6, 5.1 |
 
 ## A stopping node begins none
 
@@ -33,8 +44,8 @@ ended together. The streams of one class take turns, so all 4 MiB of the window 
 | A gateway does the same from its drain's start | Not built. It would at once reset each open connection that has been idle so far |
 | **A gateway refuses unused streams after a quarter of its drain** | Chosen. That was 2 s before the end. A feed that reconnects to the only gateway is still served until then |
 
-**What remains.** A message that has begun, and needs longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. A message counts with the bytes that the agent has seen,
-or 512 KiB behind a full socket, so several longer ones, or clients that connect long before they write, can still begin together.
+**What remains.** A message that has begun, and needs longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. `known_issue_a_stopping_connector_completes_a_long_message` shows that.
+A message counts with the bytes that its client has written: `sock_diag` has those of a local one, and a remote one with a full window is taken to have 1 MiB more. Several longer ones from other hosts, or clients that connect before they write, can still begin together.
 
 **Cost.** On a slow link, a short message waits behind two long ones, where it used to wait behind 4 MiB. One in transit to the only connector waits for its restart.
 An agent of release 0.5 resets an open client whose request arrives in the round trip after SIGTERM.

@@ -15,6 +15,8 @@ const REQUEST_LENGTH: u32 = 16 + 56;
 const TYPE_OFFSET: usize = 4;
 const STATE_OFFSET: usize = 16 + 1;
 const QUEUE_OFFSET: usize = 16 + 56;
+/// That of `idiag_wqueue`.
+const SEND_QUEUE_OFFSET: usize = QUEUE_OFFSET + 4;
 const INODE_OFFSET: usize = 16 + 68;
 const ATTRIBUTES_OFFSET: usize = 16 + 72;
 const MAX_REPLY_LENGTH: usize = 512;
@@ -52,6 +54,12 @@ pub fn count_peer_unread_bytes(
 pub fn is_peer_open(local: SocketAddr, peer: SocketAddr) -> Option<bool> {
     let reply = send_request(&encode_request(libc::IPPROTO_TCP, 0, [peer, local], 0)).ok()?;
     (reply[STATE_OFFSET] != TCP_LISTEN).then(|| (&reply[INODE_OFFSET..]).get_u32_ne() != 0)
+}
+
+/// The unacknowledged bytes of the socket at `peer`, or `None` if that is not in this network namespace.
+pub fn count_peer_unsent_bytes(local: SocketAddr, peer: SocketAddr) -> Option<u64> {
+    let reply = send_request(&encode_request(libc::IPPROTO_TCP, 0, [peer, local], 0)).ok()?;
+    (reply[STATE_OFFSET] != TCP_LISTEN).then(|| (&reply[SEND_QUEUE_OFFSET..]).get_u32_ne().into())
 }
 
 /// The receive queue of a UDP socket, which all of its senders share.

@@ -139,8 +139,12 @@ impl QueueEntry {
         drop(timeout(ROUTE_CHECK_INTERVAL, self.change.notified()).await);
     }
 
-    pub fn record_message_length(&self, length: u64) {
-        (self.queue.schedule.lock().unwrap()).record_message_length(self.index, length);
+    pub fn record_lengths(&self, length: u64, acknowledged_length: u64) {
+        (self.queue.schedule.lock().unwrap()).record_lengths(
+            self.index,
+            length,
+            acknowledged_length,
+        );
     }
 
     pub fn take_turn(&self, route: u64, length: u64) -> Option<Turn> {

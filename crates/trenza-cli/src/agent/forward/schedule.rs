@@ -12,6 +12,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trenza_wire::protocol::OrderTicket;
 
+use self::link_window::Progress;
+
 /// The most that the messages in transit may be charged, unless there is only one.
 pub const WINDOW_LENGTH: u64 = 4 << 20;
 /// The charge for a message's stream, beside that for its bytes.
@@ -60,9 +62,8 @@ struct Transit {
     route: u64,
     length: u64,
     is_backlog: bool,
-    start_time: Instant,
-    /// What the link has to carry, as far as that is known. `length` is what it takes in memory.
-    message_length: u64,
+    /// What the link has to carry. `length` is what the message takes in memory.
+    progress: Progress,
 }
 
 struct Retry {
@@ -218,10 +219,11 @@ impl<W> Schedule<W> {
         true
     }
 
-    /// The message `index` has at least `length` bytes.
-    pub fn record_message_length(&mut self, index: u64, length: u64) {
+    /// The message `index` has about `length` bytes, of which its node has `acknowledged_length`.
+    pub fn record_lengths(&mut self, index: u64, length: u64, acknowledged_length: u64) {
         if let Some(transit) = self.in_transit.get_mut(&index) {
-            transit.message_length = transit.message_length.max(length);
+            transit.progress.length = length;
+            transit.progress.acknowledged_length = acknowledged_length;
         }
     }
 
@@ -235,7 +237,7 @@ impl<W> Schedule<W> {
         rate: u64,
     ) -> bool {
         let others = self.in_transit.values().filter(|each| each.route == route);
-        let others = others.map(|each| (each.start_time, each.message_length));
+        let others = others.map(|each| each.progress);
         self.open_clients.contains_key(&index) || link_window::has_room(now, rate, length, others)
     }
 
@@ -304,8 +306,11 @@ impl<W> Schedule<W> {
             route,
             length: 0,
             is_backlog,
-            start_time: now,
-            message_length: 0,
+            progress: Progress {
+                start_time: now,
+                length,
+                acknowledged_length: 0,
+            },
         };
         self.in_transit.insert(index, transit);
         self.set_length(index, length);

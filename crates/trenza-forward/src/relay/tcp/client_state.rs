@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use socket2::SockRef;
-use trenza_linux::peer_socket::is_peer_open;
+use trenza_linux::peer_socket::{count_peer_unsent_bytes, is_peer_open};
 use trenza_linux::segment_filter::count_dropped_segments;
 use trenza_linux::socket::grow_receive_buffer;
 
@@ -149,6 +149,14 @@ impl ProgramSocket {
             }
             each.client_state
         })
+    }
+
+    /// What a client on this host has written, and flow control holds back.
+    pub fn count_withheld_bytes(&self) -> Option<u64> {
+        count_peer_unsent_bytes(
+            self.stream.local_addr().ok()?,
+            self.stream.peer_addr().ok()?,
+        )
     }
 
     /// Makes room in the kernel for more of a message that flow control has held back for long. The client's

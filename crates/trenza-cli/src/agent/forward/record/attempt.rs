@@ -86,7 +86,7 @@ impl Record<'_> {
                 }
                 let charge = self.socket.count_received_bytes().min(MAX_COPY_CHARGE);
                 if let Some(turn) = self.entry.take_turn(id, charge) {
-                    self.entry.record_message_length(length);
+                    self.entry.record_lengths(length, 0);
                     self.update_deadline(|each| each.add_queue_delay(turn.queue_delay));
                     let ticket = turn.ticket;
                     return Ok(Route { target, id, ticket });

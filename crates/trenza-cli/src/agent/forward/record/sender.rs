@@ -1,5 +1,9 @@
 //! Tells a record about the bytes that its stream takes.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use anyhow::Result;
 use trenza_forward::relay::stream::ByteSender;
 use trenza_forward::relay::tcp::MAX_MESSAGE_LENGTH;
@@ -10,17 +14,22 @@ use super::Record;
 pub const MAX_COPY_CHARGE: u64 = 512 << 10;
 const MAX_STREAM_CHARGE: u64 = 64 << 10;
 
+/// No event shows the acknowledgments after the last write, so they are read this often.
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+/// The interval while none arrives.
+const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// Stands for what a client on another host still has to send.
+const REMOTE_REMAINDER_LENGTH: u64 = 1 << 20;
 /// A socket with this many bytes may have closed its window, which hides the rest of the message.
 const MIN_FULL_BUFFER_LENGTH: u64 = 48 << 10;
 
 impl Record<'_> {
     pub(super) fn estimate_message_length(&self) -> u64 {
-        match self.socket.count_received_bytes() {
-            length @ MIN_FULL_BUFFER_LENGTH.. if !self.socket.has_complete_message() => {
-                length.max(MAX_COPY_CHARGE)
-            }
-            length => length,
+        let length = self.socket.count_received_bytes();
+        if length < MIN_FULL_BUFFER_LENGTH || self.socket.has_complete_message() {
+            return length;
         }
+        length + (self.socket.count_withheld_bytes()).unwrap_or(REMOTE_REMAINDER_LENGTH)
     }
 
     /// In bytes per second.
@@ -35,7 +44,8 @@ pub struct RecordSender<'a, S> {
     record: &'a Record<'a>,
     /// What the stream has taken. `None` once the connection has left the queue's window.
     length: Option<u64>,
-    acknowledged_length: u64,
+    acknowledged_length: AtomicU64,
+    is_finished: bool,
 }
 
 impl<'a, S> RecordSender<'a, S> {
@@ -44,7 +54,8 @@ impl<'a, S> RecordSender<'a, S> {
             sender,
             record,
             length: Some(0),
-            acknowledged_length: 0,
+            acknowledged_length: AtomicU64::new(0),
+            is_finished: false,
         }
     }
 
@@ -54,11 +65,41 @@ impl<'a, S> RecordSender<'a, S> {
         if length > MAX_MESSAGE_LENGTH {
             entry.handle_delivery();
         }
-        entry.record_message_length(self.record.estimate_message_length());
         entry.set_length(match socket.count_copied_bytes() {
             0 => length.min(MAX_STREAM_CHARGE),
             _ => socket.count_received_bytes().min(MAX_COPY_CHARGE),
         })
+    }
+}
+
+impl<S: ByteSender> RecordSender<'_, S> {
+    /// Returns whether the node has acknowledged more of a message in the window.
+    fn report_progress(&self) -> bool {
+        let (Some(total), entry) = (self.length, &self.record.entry) else {
+            return false;
+        };
+        let length = total.saturating_sub(self.count_unacknowledged_bytes());
+        entry.record_lengths(self.record.estimate_message_length(), length);
+        let has_progress = self.acknowledged_length.fetch_max(length, Relaxed) < length;
+        if has_progress {
+            entry.record_route_progress();
+            // A node takes no more than this before its service reads.
+            if length > MAX_COPY_CHARGE {
+                entry.handle_progress();
+            }
+        }
+        has_progress
+    }
+
+    async fn follow_acknowledgments(&self) {
+        let mut interval = MIN_PROGRESS_INTERVAL;
+        while self.length > Some(self.acknowledged_length.load(Relaxed)) {
+            tokio::time::sleep(interval).await;
+            interval = match self.report_progress() {
+                true => MIN_PROGRESS_INTERVAL,
+                false => MAX_PROGRESS_INTERVAL.min(interval + MIN_PROGRESS_INTERVAL),
+            };
+        }
     }
 }
 
@@ -68,26 +109,28 @@ impl<S: ByteSender> ByteSender for RecordSender<'_, S> {
         self.record.activity.notify_one();
         self.length = (self.length.map(|total| total + length as u64))
             .filter(|total| self.update_charge(*total));
-        if let Some(total) = self.length {
-            let acknowledged_length = total.saturating_sub(self.count_unacknowledged_bytes());
-            if acknowledged_length > self.acknowledged_length {
-                self.acknowledged_length = acknowledged_length;
-                self.record.entry.record_route_progress();
-                // A node takes no more than this before its service reads.
-                if acknowledged_length > MAX_COPY_CHARGE {
-                    self.record.entry.handle_progress();
-                }
-            }
-        }
+        self.report_progress();
         Ok(length)
     }
 
     fn finish(&mut self) -> Result<()> {
+        self.is_finished = true;
         self.sender.finish()
     }
 
-    fn finished(&self) -> impl Future<Output = Result<()>> + Send {
-        self.sender.finished()
+    async fn finished(&self) -> Result<()> {
+        let follow = async {
+            if self.is_finished {
+                // Boxed so that the task of an idle connection keeps no room for it.
+                Box::pin(self.follow_acknowledgments()).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = self.sender.finished() => result,
+            result = follow => result,
+        }
     }
 
     fn reset(&mut self, code: u64) {

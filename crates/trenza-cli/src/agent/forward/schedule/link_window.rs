@@ -3,7 +3,7 @@
 //! Streams of one class take turns, so all messages in transit are incomplete until about the same time.
 //! A node's stop or crash would cut off every one, although the link could have delivered them one by one.
 //!
-//! Invariant: apart from the longest, the messages that have begun need at most [`WINDOW_DURATION`] of the
+//! Invariant: apart from the longest, the unacknowledged parts of the messages need at most [`WINDOW_DURATION`] of the
 //! link's rate. One that takes far longer than that rate explains no longer counts, since its service delays it.
 
 use std::time::Duration;
@@ -17,20 +17,28 @@ const RATE_DIVISOR: u64 = 4;
 /// In bytes per second. It stands in for a lower estimate.
 const MIN_RATE: u64 = 8000;
 
-/// Whether a message of `length` bytes may begin on a link of `rate` bytes per second. `others` has the start
-/// and the length of each message in transit.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub start_time: Instant,
+    /// The message's length, as far as that is known.
+    pub length: u64,
+    pub acknowledged_length: u64,
+}
+
+/// Whether a message of `length` bytes may begin on a link of `rate` bytes per second. `others` are in transit.
 pub fn has_room(
     now: Instant,
     rate: u64,
     length: u64,
-    others: impl Iterator<Item = (Instant, u64)>,
+    others: impl Iterator<Item = Progress>,
 ) -> bool {
     let rate = rate.max(MIN_RATE) as f64;
     let window_length = (rate * WINDOW_DURATION.as_secs_f64()) as u64;
     let (mut total_length, mut max_length) = (length, length);
-    for (start_time, length) in others {
-        let expected_length = (RATE_DIVISOR * (length + window_length)) as f64;
-        if (now - start_time).as_secs_f64() * rate < expected_length {
+    for each in others {
+        let expected_length = (RATE_DIVISOR * (each.length + window_length)) as f64;
+        if (now - each.start_time).as_secs_f64() * rate < expected_length {
+            let length = each.length.saturating_sub(each.acknowledged_length);
             (total_length, max_length) = (total_length + length, max_length.max(length));
         }
     }
@@ -58,11 +66,19 @@ mod tests {
             let total_length: u64 = waiting.iter().sum();
             // Each has its start, its length, its remaining bytes and the time of its last one.
             let (mut now, mut transits) = (start, Vec::<(Instant, u64, f64, Instant)>::new());
-            let unread = (start, random.random_range(0..max_length));
+            let unread = Progress {
+                start_time: start,
+                length: random.random_range(0..max_length),
+                acknowledged_length: 0,
+            };
             while !waiting.is_empty() {
                 transits.retain(|each| each.2 > 0.0 || now < each.3 + CONFIRMATION_DELAY);
                 while let Some(length) = waiting.pop_if(|length| {
-                    let others = transits.iter().map(|each| (each.0, each.1));
+                    let others = transits.iter().map(|each| Progress {
+                        start_time: each.0,
+                        length: each.1,
+                        acknowledged_length: each.1 - each.2.ceil() as u64,
+                    });
                     has_room(now, rate, *length, others.chain([unread]))
                 }) {
                     transits.push((now, length, length as f64, now));
@@ -79,7 +95,7 @@ mod tests {
                 }
                 now += STEP;
             }
-            let max_duration_s = 1.5 * total_length as f64 / rate as f64 + 18.0;
+            let max_duration_s = 1.1 * total_length as f64 / rate as f64 + 18.0;
             assert!((now - start).as_secs_f64() < max_duration_s, "seed {seed}");
         }
     }
