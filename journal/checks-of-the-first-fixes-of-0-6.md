@@ -33,6 +33,8 @@ The same checks read the tests whose expectation or set-up changed, and found th
 
 ## Leads
 
+Each of these has since got its own entry, with a fix or [without one](leads-without-a-fix.md).
+
 - `events.db` deleted on two gateways 9 s apart left 20 of 47 events missing on both, in one of two runs. Probably a later record's cursor reaches the first before the relay of earlier logs, which the second deletion then prevents.
 - A stopping connector can begin a message late in its drain, and cut it off. Refusing incomplete ones after 2 s would narrow that.
 - Two runs of random faults each lost one counted message that had not reached the crashed gateway. They were not traced.

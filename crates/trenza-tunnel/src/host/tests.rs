@@ -535,6 +535,21 @@ mod namespaces {
         assert_eq!(run_script(&router, "nft list tables"), "");
     }
 
+    /// An open bug: Linux puts a rule without a priority before all others, so each takes six of the 747.
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "no \"dev trenza0\"")]
+    fn known_issue_the_rules_precede_any_number_of_rules_without_a_priority() {
+        let router = create_router();
+        let mut options = create_options(&["0.0.0.0/0"]);
+        options.policy.as_mut().unwrap().priority = 747;
+        let _host = start_host(&router, &options);
+        for _ in 0..130 {
+            router.run_script("ip rule add from 10.64.0.16/28 table 101");
+            expect_route(&router, &format!("10.20.0.5 {FROM_LAN}"), "dev trenza0");
+        }
+    }
+
     #[test]
     #[ignore = "needs root"]
     fn packets_from_the_tunnel_obey_refusing_routes_and_a_routes_mtu() {

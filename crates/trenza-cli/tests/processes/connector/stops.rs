@@ -158,6 +158,23 @@ fn a_draining_gateway_begins_no_message_that_its_exit_cuts_off() {
     check_stop_during_backlog(0);
 }
 
+/// An open bug: the message needs 20 s of the link, and the drain ends after 5.
+#[test]
+#[should_panic(expected = "ConnectionReset")]
+fn known_issue_a_stopping_connector_completes_a_long_message() {
+    let mut testbed = create_clean_testbed(1, 1, 1);
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    let mut connection = testbed.connect(0, Service::Records).unwrap();
+    connection
+        .client
+        .write_all(&generate_bytes(2_400_000))
+        .unwrap();
+    drop(connection.client);
+    testbed.connectors[0].send_signal(Signal::TERM).unwrap();
+    connection.server.read_to_end(&mut Vec::new()).unwrap();
+}
+
 #[test]
 fn a_restart_of_the_only_connector_loses_no_message() {
     check_rolling_restart(1);
