@@ -175,6 +175,21 @@ fn known_issue_a_stopping_connector_completes_a_long_message() {
     connection.server.read_to_end(&mut Vec::new()).unwrap();
 }
 
+/// An open bug: a connector of release 0.5 confirms a message before its delivery, and the agent cannot tell releases apart.
+#[test]
+#[should_panic(expected = "a delivered message was counted")]
+fn known_issue_a_message_to_a_silent_service_is_not_counted_at_a_stop() {
+    let mut testbed = start_distant_testbed(1);
+    send_message(&testbed, b"message");
+    let mut server = testbed.accept(Service::Records).unwrap();
+    server.read_to_end(&mut Vec::new()).unwrap();
+    restart_node(&mut testbed.connectors[0]);
+    wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
+    let status = get_status(&testbed.agents[0]);
+    let count = &status["forwards"][1]["dropped_message_count"];
+    assert_eq!(count, 0, "a delivered message was counted");
+}
+
 #[test]
 fn a_restart_of_the_only_connector_loses_no_message() {
     check_rolling_restart(1);
