@@ -44,6 +44,9 @@ The time for a backlog and its messages' mean delay in seconds, the worst of thr
 | A gateway does the same from its drain's start | Not built. It would at once reset each open connection that has been idle so far |
 | **A gateway refuses unused streams after a quarter of its drain** | Chosen. That was 2 s before the end. A feed that reconnects to the only gateway is still served until then |
 
+A backlog now often waits in the agent through a gateway's restart, with no refusal. Its tickets continued, so the new process waited 5 s for the earlier ones. A chain now ends 1 s after its last delivery
+(`a_backlog_that_has_paused_with_nothing_in_transit_begins_a_new_chain`).
+
 **What remains.** A message that has begun, and needs longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. `known_issue_a_stopping_connector_completes_a_long_message` shows that.
 A message counts with the bytes that its client has written: `sock_diag` has those of a local one, and a remote one with a full window is taken to have 1 MiB more. Several longer ones from other hosts, or clients that connect before they write, can still begin together.
 

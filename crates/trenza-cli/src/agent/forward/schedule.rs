@@ -25,6 +25,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A message that has waited this long belongs to a backlog, whose order the node must restore.
 const BACKLOG_DELAY: Duration = Duration::from_millis(250);
+/// A chain of tickets ends this long after its last delivery.
+const CHAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// One sign of progress covers at most this much of the time before it.
 const MAX_PROGRESS_GAP: Duration = Duration::from_secs(20);
 /// Behind a backlog, a new connection has this long to turn out to be an open client, which gets no ticket.
@@ -300,6 +302,15 @@ impl<W> Schedule<W> {
         // The previous probe has had its time, so the service accepts.
         self.retry.take_if(|retry| retry.probe.is_some());
         (self.retry.iter_mut()).for_each(|retry| retry.probe = Some((index, now)));
+        // A node that has restarted meanwhile would wait for the chain's earlier tickets.
+        if self.in_transit.is_empty()
+            && self
+                .progress
+                .1
+                .is_some_and(|time| now - time >= CHAIN_TIMEOUT)
+        {
+            self.chain = None;
+        }
         let is_backlog = waiter.was_refused || now >= waiter.accept_time + BACKLOG_DELAY;
         self.backlog_count += usize::from(is_backlog);
         let transit = Transit {

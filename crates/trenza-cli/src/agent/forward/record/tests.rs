@@ -260,6 +260,19 @@ fn a_confirmation_that_precedes_a_refusal_releases_no_other_message() {
 }
 
 #[test]
+fn a_backlog_that_has_paused_with_nothing_in_transit_begins_a_new_chain() {
+    let (start, mut schedule) = (Instant::now(), Schedule::default());
+    let indices = [(); 3].map(|()| schedule.add_connection(start, ()));
+    let tickets = (indices.into_iter().zip([1000, 1100, 9000])).map(|(index, time_ms)| {
+        let now = start + Duration::from_millis(time_ms);
+        let turn = schedule.take_turn(now, index, 0, 0).unwrap();
+        schedule.handle_delivery(now, index);
+        turn.ticket.unwrap().index
+    });
+    assert_eq!(Vec::from_iter(tickets), [0, 1, 0]);
+}
+
+#[test]
 fn the_deadline_counts_from_the_oldest_undelivered_byte() {
     let start = Instant::now();
     let (mut deadline, [input_time, answer_time]) = (
