@@ -22,6 +22,11 @@ impl MemoryBudget {
         }
     }
 
+    /// Whether any limit may be reached. This worker's usage includes that of each of its peers.
+    pub(crate) fn may_be_full(&self) -> bool {
+        self.usage.total() >= self.limit || self.usage.value() >= self.peer_limit
+    }
+
     /// Replaces the `recorded` usage of one of `peer`'s connections, and returns whether a limit is reached.
     pub(crate) fn record_usage(&mut self, peer: &mut Peer, recorded: &mut u64, usage: u64) -> bool {
         let previous = std::mem::replace(recorded, usage);

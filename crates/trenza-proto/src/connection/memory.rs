@@ -11,12 +11,14 @@ impl Connection {
         let usage = self.streams.memory_usage() + self.datagrams.received_memory_usage();
         let usage = usage - usage % MEMORY_UNIT;
         let recorded = &mut self.registration.buffered_bytes;
-        if let Some((peer, _)) = self
-            .registration
-            .peer
-            .filter(|_| usage > 0 || *recorded > 0)
-            && let Some(peer) = context.links.peers.get_mut(peer)
-        {
+        let Some((peer, _)) = (self.registration.peer).filter(|_| usage > 0 || *recorded > 0)
+        else {
+            return;
+        };
+        if usage == *recorded && !context.memory.may_be_full() {
+            // The peer's state is not in the CPU cache.
+            self.streams.set_memory_pressure(false);
+        } else if let Some(peer) = context.links.peers.get_mut(peer) {
             let is_full = context.memory.record_usage(peer, recorded, usage);
             self.streams.set_memory_pressure(is_full && usage > 0);
         }

@@ -5,10 +5,12 @@ use crate::prefetch::{prefetch_bytes, prefetch_value};
 
 impl Streams {
     pub(crate) fn prefetch_recent(&self) {
+        self.table.streams.prefetch_length();
         self.table.streams.iter_recent().for_each(prefetch_value);
     }
 
     pub(crate) fn prefetch_receivers(&self) {
+        self.table.streams.prefetch_length();
         for stream in self.table.streams.iter_recent() {
             prefetch_value(&stream.receive);
         }

@@ -122,7 +122,13 @@ impl SendQueue {
             return (position.class == class).then_some((*id, Selection::InTurn));
         }
         let find_first = |group| Some((group, self.iter_group(class, group).next()?));
-        let (group, id) = self.list_groups(class).into_iter().find_map(find_first)?;
+        let (group, id) = match self.streams.first()? {
+            // The groups before it are empty, so they need no search.
+            (first, id) if (first.class, first.group) == (class, Group::RoundRobin) => {
+                (Group::RoundRobin, *id)
+            }
+            _ => self.list_groups(class).into_iter().find_map(find_first)?,
+        };
         if group == Group::RoundRobin
             && self.short_credits[class.index()].is_available()
             && let Some((_, id)) = find_first(Group::Shortest)
@@ -187,7 +193,10 @@ impl SendQueue {
 
     /// Follows a change of the stream's pending data, class or deadline.
     pub fn update(&mut self, id: StreamId, half: &mut SendHalf) {
-        self.reposition_stream(id, half, false);
+        // Most acknowledgments concern a stream that is not queued, and stays so.
+        if half.queue_entry.position.is_some() || half.buffer.pending_count() > 0 {
+            self.reposition_stream(id, half, false);
+        }
     }
 
     /// Like [`SendQueue::update`] after the stream has sent a frame, which may end its turn.
@@ -282,6 +291,13 @@ impl SendQueue {
 
     /// The virtual time of `class`: the rank of its current turn.
     fn get_head_rank(&self, class: Class) -> u64 {
+        match self.streams.first() {
+            None => return 0,
+            Some((first, _)) if (first.class, first.group) == (class, Group::RoundRobin) => {
+                return first.rank;
+            }
+            Some(_) => {}
+        }
         let find_rank = |group| {
             let bound = |rank| (Position { class, group, rank }, StreamId(rank));
             Some(

@@ -4,19 +4,21 @@
 //! different groups overlap, so the groups of a class get equal shares whatever their stream counts.
 //! With one group, each new turn ranks after all others.
 
-use std::collections::BTreeMap;
+use smallvec::SmallVec;
 
 use super::quantum::PACKET_LENGTH;
 use crate::Class;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct GroupTurns {
+    key: (Class, u16),
     stream_count: u64,
     /// The virtual time at which the group's latest turn ends.
     end_rank: u64,
 }
 
-type Groups = BTreeMap<(Class, u16), GroupTurns>;
+/// Sorted by key. Only the application creates groups, and most connections have one.
+type Groups = SmallVec<[GroupTurns; 2]>;
 
 /// The credit groups that have streams waiting for a turn. An idle connection keeps only a pointer.
 #[derive(Debug, Default)]
@@ -24,21 +26,17 @@ pub(super) struct Turns(Option<Box<Groups>>);
 
 impl Turns {
     pub fn add_stream(&mut self, key: (Class, u16)) {
-        self.0
-            .get_or_insert_default()
-            .entry(key)
-            .or_default()
-            .stream_count += 1;
+        self.get_or_insert_group(key).stream_count += 1;
     }
 
     pub fn remove_stream(&mut self, key: (Class, u16)) {
         let Some(groups) = &mut self.0 else { return };
-        let Some(group) = groups.get_mut(&key) else {
+        let Ok(index) = groups.binary_search_by_key(&key, |group| group.key) else {
             return;
         };
-        group.stream_count -= 1;
-        if group.stream_count == 0 {
-            groups.remove(&key);
+        groups[index].stream_count -= 1;
+        if groups[index].stream_count == 0 {
+            groups.remove(index);
         }
         if groups.is_empty() {
             self.0 = None;
@@ -60,7 +58,7 @@ impl Turns {
         quantum: u64,
     ) -> u64 {
         let has_other_groups = self.iter_groups(key.0).nth(1).is_some();
-        let group = self.0.get_or_insert_default().entry(key).or_default();
+        let group = self.get_or_insert_group(key);
         let mut rank = group.end_rank.max(head_rank + 1);
         if has_other_groups {
             // Turns that were reset or sent out of turn delay the group by at most one more round.
@@ -71,7 +69,22 @@ impl Turns {
     }
 
     fn iter_groups(&self, class: Class) -> impl Iterator<Item = &GroupTurns> + Clone {
-        let groups = (self.0.iter()).flat_map(move |all| all.range((class, 0)..=(class, u16::MAX)));
-        groups.map(|(_, group)| group)
+        let groups = self.0.as_deref().map_or(&[][..], |groups| groups);
+        groups.iter().filter(move |group| group.key.0 == class)
+    }
+
+    fn get_or_insert_group(&mut self, key: (Class, u16)) -> &mut GroupTurns {
+        let groups = self.0.get_or_insert_default();
+        let search = groups.binary_search_by_key(&key, |group| group.key);
+        let index = search.unwrap_or_else(|index| {
+            let group = GroupTurns {
+                key,
+                stream_count: 0,
+                end_rank: 0,
+            };
+            groups.insert(index, group);
+            index
+        });
+        &mut groups[index]
     }
 }
