@@ -210,7 +210,7 @@ impl DirectoryStore {
         transfer.report_progress(file.offset());
         while file.offset() < upload.manifest.size {
             let chunk = upload.heartbeat.wait_for_sender(transfer.read_chunk());
-            file.append(chunk.await?.as_ref())?;
+            file.append(&chunk.await?)?;
             if file.is_checkpoint_due() {
                 file.save_checkpoint()?;
                 transfer.report_progress(file.offset());
@@ -247,7 +247,7 @@ impl DirectoryStore {
             };
             match ignore_not_found(read_part()).map_err(classify_read_error)? {
                 Some(content) if content.len() as u64 == part.end - part.start => {
-                    file.append(&[content.into()])?;
+                    file.append(&[content])?;
                     file.save_checkpoint()?;
                     ignore_not_found(fs::remove_file(path))?;
                 }

@@ -11,6 +11,9 @@ use tokio::time::sleep;
 
 /// The timeouts count these intervals, so that a pause of the whole process counts as one.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Replaces that interval while an attempt waits for its sender, so that most chunks arrive before a
+/// timer wakes the store's thread.
+const SENDER_WAIT_INTERVAL: Duration = Duration::from_secs(3);
 pub const STALL_TIMEOUT_S: u32 = 30;
 /// Applies while other attempts read or write, so that an overloaded store does not count as failed.
 const BUSY_STALL_TIMEOUT_S: u32 = 300;
@@ -57,9 +60,19 @@ impl Heartbeat {
         task: impl Future<Output = T>,
         probe: impl Fn() -> F,
     ) -> T {
+        self.run_with_interval(task, HEARTBEAT_INTERVAL, probe)
+            .await
+    }
+
+    async fn run_with_interval<T, F: Future>(
+        &self,
+        task: impl Future<Output = T>,
+        interval: Duration,
+        probe: impl Fn() -> F,
+    ) -> T {
         let run_probes = async {
             loop {
-                sleep(HEARTBEAT_INTERVAL).await;
+                sleep(interval).await;
                 probe().await;
                 self.record_progress();
             }
@@ -73,7 +86,7 @@ impl Heartbeat {
 
     /// Awaits `task`, which waits for the sender and not for the store.
     pub async fn wait_for_sender<T>(&self, task: impl Future<Output = T>) -> T {
-        self.run_with_probe(task, || async {}).await
+        (self.run_with_interval(task, SENDER_WAIT_INTERVAL, || async {})).await
     }
 
     pub async fn wait_for_stall(&self) -> Error {

@@ -132,7 +132,7 @@ fn content_and_directories_are_synced_before_the_receipt() {
         "-s300",
         "--seccomp-bpf",
         "-e",
-        "trace=fsync,linkat,write,pwrite64",
+        "trace=fsync,linkat,write,pwrite64,pwritev",
         "-o",
     ]);
     start_wrapped_gateway(&mut testbed, strace.arg(&trace_path));
@@ -144,7 +144,7 @@ fn content_and_directories_are_synced_before_the_receipt() {
             .unwrap();
         let trace = fs::read_to_string(&trace_path).unwrap();
         let lines: Vec<_> = trace[start..].lines().collect();
-        let is_content_write = |line: &&str| line.contains("pwrite64(") && line.contains(work_name);
+        let is_content_write = |line: &&str| line.contains(" pwrite") && line.contains(work_name);
         let mut calls = lines[lines.iter().rposition(is_content_write).unwrap()..].iter();
         for (call, argument) in [
             ("fsync(", work_name),

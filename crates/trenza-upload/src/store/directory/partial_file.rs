@@ -15,7 +15,6 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use bytes::Bytes;
 use rustix::fs::{AtFlags, OFlags, renameat, statat, utimensat};
 use tokio::task::block_in_place;
 
@@ -101,18 +100,17 @@ impl<'a> PartialFile<'a> {
     }
 
     /// After an error the attempt must end, because the checkpoint is ahead of the file.
-    pub fn append(&mut self, blocks: &[Bytes]) -> Result<(), SaveError> {
+    pub fn append(&mut self, blocks: &[impl AsRef<[u8]>]) -> Result<(), SaveError> {
         let offset = self.checkpoint.offset;
-        // Hashing first hides the cache misses on `blocks`.
-        blocks
-            .iter()
-            .for_each(|block| self.checkpoint.advance(block));
+        for block in blocks {
+            self.checkpoint.advance(block.as_ref());
+        }
         (self.write_under_lock(blocks, offset)).map_err(classify_error)?;
         self.upload.heartbeat.record_io();
         Ok(())
     }
 
-    fn write_under_lock(&self, blocks: &[Bytes], offset: u64) -> io::Result<()> {
+    fn write_under_lock(&self, blocks: &[impl AsRef<[u8]>], offset: u64) -> io::Result<()> {
         let (directory, file) = self.open_file(OFlags::RDWR)?;
         file.try_lock()?;
         // This fails if the file was taken over between the open and the lock.
