@@ -13,8 +13,10 @@ use trenza_proto::prefetch::prefetch_bytes;
 /// A page of a stream's buffer.
 const MAX_SIZE: usize = 2048;
 const ALIGNMENT: usize = 16;
-/// Blocks of each size that stream buffers use: one for each datagram of a worker's batch.
-const MAX_PAGE_COUNT: usize = 64;
+/// Pages: the number that a busy worker holds swings by about this many within a few rounds.
+const MAX_PAGE_COUNT: usize = 1024;
+/// Blocks of the smaller sizes that stream buffers use.
+const MAX_SMALL_PAGE_COUNT: usize = 128;
 /// Blocks of each other size.
 const MAX_BLOCK_COUNT: usize = 16;
 
@@ -49,10 +51,10 @@ impl FreeLists {
     unsafe fn push(&self, class: SizeClass, block: *mut u8) -> bool {
         let list = &self.0[class.0 / ALIGNMENT];
         let (next, length) = list.get();
-        let limit = if class.0.is_power_of_two() {
-            MAX_PAGE_COUNT
-        } else {
-            MAX_BLOCK_COUNT
+        let limit = match class.0 {
+            MAX_SIZE => MAX_PAGE_COUNT,
+            size if size.is_power_of_two() => MAX_SMALL_PAGE_COUNT,
+            _ => MAX_BLOCK_COUNT,
         };
         if length < limit {
             // SAFETY: every class has the size and the alignment of a pointer.
