@@ -125,6 +125,11 @@ impl Endpoint {
         }
     }
 
+    /// Server: whether a client's first datagram waits for its handshake to start.
+    pub fn has_waiting_handshakes(&self) -> bool {
+        matches!(&self.role, Role::Server(server) if server.waiting.datagram_count() > 0)
+    }
+
     pub(super) fn route_datagram(&mut self, route: FourTuple, datagram: &mut [u8], origin: Origin) {
         self.run_isolated(None, |endpoint| {
             endpoint.route_packets(route, datagram, origin)

@@ -214,6 +214,7 @@ fn start_worker(
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("trenza-blocking")
+        .on_thread_park(crate::worker::sleep_through_pause)
         .build()?;
     // Unlike dropping, this waits for no blocking task and is allowed inside another runtime.
     let runtime = scopeguard::guard(runtime, tokio::runtime::Runtime::shutdown_background);

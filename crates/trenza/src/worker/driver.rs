@@ -17,13 +17,14 @@ use trenza_proto::{
 use super::input::{INPUT_QUEUES, InputState, get_socket_id};
 use super::moderation::Moderator;
 use super::sinks::{ReadySink, SinkBacklog};
+use super::sleep::set_pause_end;
 use super::sockets::Sockets;
 use super::timer_budget::TimerBudget;
 use super::{Delivery, Phase, State, Worker};
 use crate::Connection;
 use crate::io::{Backend, ReceiveBatch};
 
-/// Messages read from one socket before timers, sends and other tasks get their turn.
+/// Messages of one read from a socket.
 const RECEIVE_BATCH_SIZE: usize = 64;
 /// Commands that may wait for a worker. A message beyond it is dropped, like a datagram.
 const INBOX_CAPACITY: usize = 16_384;
@@ -152,7 +153,9 @@ impl Driver {
         if is_timer_due && has_input_backlog {
             self.timer_budget.record_run(now, worker.read_clock());
         }
-        state.dispatch_events(now, &worker, &mut self.deliveries, &mut self.ready_sinks);
+        let new_stream_count =
+            state.dispatch_events(now, &worker, &mut self.deliveries, &mut self.ready_sinks);
+        self.plan_sleep(now, new_stream_count);
         self.forward_worker_messages(&mut state);
         let timeout = state.endpoint.next_timeout().unwrap_or(Instant::NEVER);
         let mut deadline = timeout.min(state.pauses.next_deadline());
@@ -215,7 +218,7 @@ impl Driver {
         outcome
     }
 
-    /// Server: reads one batch from each input queue whose turn it is.
+    /// Server: reads one batch from each input queue whose turn it is, or several if the worker is busy.
     fn read_input_queues(&mut self, context: &mut Context, worker: &Worker) -> ReadOutcome {
         let (mut outcome, mut datagram_count, mut last_read) = (ReadOutcome::default(), 0, None);
         // The general queue waits for its sinks, so that no reset overtakes the bytes that were acknowledged.
@@ -225,13 +228,13 @@ impl Driver {
             (state.endpoint).record_input(now, InputQueue::General, sample);
         }
         for queue in INPUT_QUEUES {
-            if self.input.should_read(queue)
+            let turn_start = datagram_count;
+            while self.input.should_read(queue)
                 && (queue == InputQueue::Feed || self.sink_backlog.is_empty())
                 && let Poll::Ready(has_more) =
                     self.sockets
                         .poll_receive(context, get_socket_id(queue), &mut self.received)
             {
-                outcome.has_input_backlog |= has_more;
                 datagram_count += self.received.count_datagrams();
                 let sample = self
                     .input
@@ -243,6 +246,16 @@ impl Driver {
                 self.handle_messages(&mut state.endpoint, now, InterfaceId(0));
                 self.moderator.needs_short_pause |= !state.endpoint.is_busy();
                 last_read = Some(now);
+                // Handshakes start at a fixed rate for each round, and one transfer must stay in the CPU cache.
+                let may_continue = state.endpoint.is_busy()
+                    && !state.endpoint.has_waiting_handshakes()
+                    && self
+                        .input
+                        .may_extend_turn(queue, datagram_count - turn_start);
+                if !(has_more && may_continue) {
+                    outcome.has_input_backlog |= has_more;
+                    break;
+                }
             }
         }
         if let Some(now) = last_read {
@@ -278,6 +291,15 @@ impl Driver {
         }
         self.poll_time = is_polled.then(|| pause_end.unwrap_or(now));
         was_polled && !is_polled
+    }
+
+    /// A client's driver may share its thread with a server's, and leaves the plan to that.
+    fn plan_sleep(&mut self, now: Instant, new_stream_count: u32) {
+        if self.server.is_some() {
+            self.moderator.record_new_streams(now, new_stream_count);
+            let end = (self.moderator.sleep_end()).filter(|_| self.poll_time.is_some());
+            set_pause_end(end.map(|end| self.worker.epoch + (end - Instant::ZERO)));
+        }
     }
 
     /// Returns whether there were any, in which case the inbox must be polled again.

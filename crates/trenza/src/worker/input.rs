@@ -1,6 +1,6 @@
 //! A server worker's two input queues: which to read, and what each read has measured.
 //!
-//! A feed's datagram waits for at most one batch of other input, and neither queue starves the other.
+//! A feed's datagram waits for at most one turn of the general queue, and neither queue starves the other.
 
 use std::time::SystemTime;
 
@@ -8,8 +8,12 @@ use trenza_proto::{InputQueue, InputSample, InterfaceId};
 
 use crate::io::Arrival;
 
-/// The queues in the order of reading.
-pub(super) const INPUT_QUEUES: [InputQueue; 2] = [InputQueue::Feed, InputQueue::General];
+/// The queues in the order of reading. A round relays only after all of its reads, so a feed loses
+/// nothing by being last, and gains what has arrived meanwhile.
+pub(super) const INPUT_QUEUES: [InputQueue; 2] = [InputQueue::General, InputQueue::Feed];
+/// A turn of the general queue reads no further batch after this many datagrams. Each round repeats
+/// the sends, the wake-ups of local services and the misses on their code (journal/worker-rounds.md).
+const MAX_TURN_DATAGRAM_COUNT: usize = 384;
 
 /// The index of the socket of `queue`. A server sends only through the general one.
 pub(super) fn get_socket_id(queue: InputQueue) -> InterfaceId {
@@ -29,6 +33,14 @@ pub(super) struct InputState {
 impl InputState {
     pub fn should_read(&self, queue: InputQueue) -> bool {
         queue == InputQueue::Feed || self.feed_run_length.is_multiple_of(InputQueue::FEED_WEIGHT)
+    }
+
+    /// Whether a turn of `queue` that has read `datagram_count` may read another batch. It may not
+    /// take the share of feeds that are behind.
+    pub fn may_extend_turn(&self, queue: InputQueue, datagram_count: usize) -> bool {
+        queue == InputQueue::General
+            && self.feed_run_length == 0
+            && datagram_count < MAX_TURN_DATAGRAM_COUNT
     }
 
     /// Measures the general queue while the work of its last batch is unfinished.
@@ -74,6 +86,21 @@ mod tests {
                 state.should_read(InputQueue::General)
             });
             assert_eq!(general_reads.count(), expected_count);
+        }
+    }
+
+    #[test]
+    fn general_turn_is_extended_up_to_its_limit_unless_feeds_have_a_backlog() {
+        let mut state = InputState::default();
+        for (has_backlog, expected_count) in [(false, MAX_TURN_DATAGRAM_COUNT), (true, 0)] {
+            for _ in 0..InputQueue::FEED_WEIGHT {
+                state.record_read(InputQueue::Feed, Arrival::default(), has_backlog);
+            }
+            assert!(state.should_read(InputQueue::General));
+            let counts =
+                (0..).take_while(|count| state.may_extend_turn(InputQueue::General, *count));
+            assert_eq!(counts.count(), expected_count);
+            assert!(!state.may_extend_turn(InputQueue::Feed, 0));
         }
     }
 

@@ -7,6 +7,7 @@ mod input;
 mod moderation;
 mod pause;
 mod sinks;
+mod sleep;
 mod sockets;
 mod suspension;
 mod table;
@@ -33,6 +34,7 @@ pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
 pub(crate) use pause::{
     MIN_PAUSE, PauseDetector, TICK_INTERVAL, read_boot_time, read_suspend_duration,
 };
+pub(crate) use sleep::sleep_through_pause;
 pub use suspension::{Suspension, SuspensionError};
 pub(crate) use table::{Entry, SendEnd, Topic};
 
@@ -273,13 +275,15 @@ impl State {
     }
 
     /// Wakes the tasks that the endpoint's events concern, or adds their streams to `sinks`.
+    /// Returns how often a peer has opened streams.
     fn dispatch_events(
         &mut self,
         now: Instant,
         worker: &Arc<Worker>,
         deliveries: &mut Vec<Delivery>,
         sinks: &mut Vec<ReadySink>,
-    ) {
+    ) -> u32 {
+        let mut new_stream_count = 0;
         let mut events = std::mem::take(&mut self.events);
         events.extend(std::iter::from_fn(|| self.endpoint.poll_event()));
         self.prefetch_entries(&events);
@@ -300,6 +304,9 @@ impl State {
                     }
                 }
                 Event::Connection(handle, event) => {
+                    if let proto::ConnectionEvent::Stream(StreamEvent::Opened(_)) = event {
+                        new_stream_count += 1;
+                    }
                     if let Some(Some(entry)) = self.entries.get_mut(handle.index()) {
                         entry.handle_event(event);
                     }
@@ -329,15 +336,23 @@ impl State {
         if self.endpoint.take_gateway_record_change() {
             self.gateway_record_changes.notify_one();
         }
+        new_stream_count
     }
 
     fn prefetch_entries(&self, events: &[Event]) {
         let entries = events.iter().filter_map(|event| match event {
-            Event::Connection(handle, _) => self.entries.get(handle.index()),
+            Event::Connection(handle, event) => Some((self.entries.get(handle.index())?, event)),
             _ => None,
         });
-        entries.clone().for_each(prefetch_value);
-        entries.clone().flatten().for_each(Entry::prefetch_parts);
-        entries.flatten().for_each(Entry::prefetch_reader);
+        entries.clone().for_each(|(entry, _)| prefetch_value(entry));
+        let streams = entries.filter_map(|(entry, event)| match event {
+            proto::ConnectionEvent::Stream(StreamEvent::Readable(id)) => {
+                Some((entry.as_ref()?, *id))
+            }
+            _ => None,
+        });
+        (streams.clone()).for_each(|(entry, _)| entry.prefetch_parts());
+        (streams.clone()).for_each(|(entry, id)| entry.prefetch_stream(id));
+        streams.for_each(|(entry, id)| entry.prefetch_reader(id));
     }
 }

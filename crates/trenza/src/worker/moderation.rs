@@ -21,6 +21,10 @@ const MAX_BACKOFF: u32 = 4096;
 const MAX_TARGET_COUNT: usize = 160;
 /// A pause fills at most this fraction of the socket's buffer.
 const BUFFER_DIVISOR: usize = 4;
+/// Each new stream keeps the thread awake for this long. A backlog's connections to a service open one
+/// after the other, and each waits for several events.
+const AWAKE_TIME_PER_STREAM: Duration = Duration::from_millis(20);
+const MAX_AWAKE_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Moderator {
@@ -30,6 +34,9 @@ pub(super) struct Moderator {
     packet_count: u32,
     last_drain: Instant,
     pause_end: Option<Instant>,
+    /// Whether the latest read has drained the socket, and allowed a long pause.
+    may_sleep: bool,
+    awake_end: Instant,
     /// Whether the next pause must be a short one.
     pub needs_short_pause: bool,
     /// Waits without a pause after the next useless one; doubles with each.
@@ -51,9 +58,21 @@ impl Moderator {
         self.pause_end
     }
 
+    /// The end of the pause, if the thread's other events may wait for it too.
+    pub fn sleep_end(&self) -> Option<Instant> {
+        (self.pause_end).filter(|end| self.may_sleep && *end > self.awake_end)
+    }
+
+    /// Records that peers have opened `stream_count` streams.
+    pub fn record_new_streams(&mut self, now: Instant, stream_count: u32) {
+        let end = self.awake_end.max(now) + AWAKE_TIME_PER_STREAM * stream_count;
+        self.awake_end = end.min(now + MAX_AWAKE_TIME);
+    }
+
     /// Records a read of `packet_count` packets, and chooses the next pause if the socket `is_drained`.
     pub fn record_read(&mut self, now: Instant, packet_count: usize, is_drained: bool) {
         self.packet_count = self.packet_count.saturating_add(packet_count as u32);
+        self.may_sleep = is_drained && !self.needs_short_pause;
         if is_drained {
             self.pause_end = self.choose_pause(now).map(|pause| now + pause);
         }
@@ -102,6 +121,35 @@ mod tests {
         assert_eq!(list_pauses(4000, 10, false), vec![LONG_PAUSE; 100_000]);
         assert_eq!(list_pauses(4000, 10, true), vec![SHORT_PAUSE; 100_000]);
         assert!(list_pauses(4000, 1, false).len() < 50);
+    }
+
+    #[test]
+    fn thread_sleeps_only_in_a_long_pause_after_a_drained_socket() {
+        let (mut moderator, mut now) = (Moderator::new(4000), Instant::ZERO);
+        for (needs_short_pause, is_drained, expected) in [
+            (false, true, Some(LONG_PAUSE)),
+            (false, false, None),
+            (true, true, None),
+            (false, true, Some(LONG_PAUSE)),
+        ] {
+            now = now + LONG_PAUSE;
+            moderator.needs_short_pause = needs_short_pause;
+            moderator.record_read(now, 10, is_drained);
+            assert_eq!(moderator.sleep_end().map(|end| end - now), expected);
+        }
+    }
+
+    #[test]
+    fn new_streams_keep_the_thread_awake_for_a_limited_time() {
+        for (stream_count, expected_ms) in [(0, 0), (10, 200), (100_000, 3000)] {
+            let mut moderator = Moderator::new(4000);
+            moderator.record_new_streams(Instant::ZERO, stream_count);
+            let first_sleep = (0..4000).step_by(10).find(|ms| {
+                moderator.record_read(Instant::ZERO + Duration::from_millis(*ms), 10, true);
+                moderator.sleep_end().is_some()
+            });
+            assert_eq!(first_sleep, Some(expected_ms));
+        }
     }
 
     #[test]

@@ -16,7 +16,7 @@ use crate::{Connection, ConnectionEvent, StreamSink, WriteError};
 
 /// A tokio waker points to its task: a header, then the future.
 const TASK_PREFETCH_LENGTH: usize = 1024;
-const SINK_PREFETCH_LENGTH: usize = 192;
+const SINK_PREFETCH_LENGTH: usize = 384;
 /// The newest stream IDs that are loaded before a search: 16 cache lines.
 const ID_PREFETCH_COUNT: usize = 128;
 
@@ -142,21 +142,27 @@ impl Entry {
 
     /// Starts loading what the entry points to into the CPU cache.
     pub fn prefetch_parts(&self) {
-        prefetch_bytes(self.owner.as_ptr(), size_of::<Owner>());
         prefetch_value(&self.stream_ids[self.streams.len().saturating_sub(ID_PREFETCH_COUNT)..]);
-        prefetch_value(&self.streams[self.streams.len().saturating_sub(3)..]);
-        self.waiters.get(0).map(prefetch_value);
     }
 
-    /// Starts loading the task that reads the newest stream.
-    pub fn prefetch_reader(&self) {
-        if let Some(reader) = self
-            .streams
-            .last()
-            .filter(|stream| stream.sink.is_none())
-            .and_then(|stream| stream.reader.as_ref())
-        {
+    /// Follows `prefetch_parts`.
+    pub fn prefetch_stream(&self, id: StreamId) {
+        if let Ok(index) = self.find_stream(id) {
+            prefetch_value(&self.streams[index]);
+        }
+    }
+
+    /// Follows `prefetch_stream`, and starts loading the stream's sink, or else its task.
+    pub fn prefetch_reader(&self, id: StreamId) {
+        let Some(stream) = self.find_stream(id).ok().map(|index| &self.streams[index]) else {
+            return;
+        };
+        if let Some(sink) = stream.get_active_sink() {
+            prefetch_bytes(sink.as_ptr(), SINK_PREFETCH_LENGTH);
+        } else if let Some(reader) = &stream.reader {
             prefetch_bytes(reader.data(), TASK_PREFETCH_LENGTH);
+            prefetch_bytes(self.owner.as_ptr(), size_of::<Owner>());
+            self.waiters.get(0).map(prefetch_value);
         }
     }
 
@@ -219,10 +225,7 @@ impl Entry {
         if stream.reader.is_some() {
             stream.arrival_time = now;
         }
-        let class = stream.get_active_sink().map(|sink| {
-            prefetch_bytes(sink.as_ptr(), SINK_PREFETCH_LENGTH);
-            stream.sink_class
-        });
+        let class = stream.get_active_sink().map(|_| stream.sink_class);
         if class.is_none() {
             wake_task(&mut stream.reader);
         }
