@@ -4,7 +4,7 @@
 
 **Cause.** The start created the state directory, bound `control.sock`, saved its serial numbers and credentials, and removed the counts of held messages. Each of those blocks until the thaw, even `mkdir` of a directory that exists.
 
-**Fix.** Each runs on a thread, for which the start waits 1 s. The feed needs none of them. `control.sock` is bound after the thaw.
+**Fix.** Each runs on a thread, for which the start waits 1 s. The feed needs none of them. `control.sock` is bound once the removal of the earlier one has returned, and so after the thaw.
 
 **What remains.** The very first start must create its directory and its secret. A disk that also blocks reads delays every start, since it may hold the renewed certificate.
 

@@ -5,7 +5,6 @@ use std::fs::{File, Permissions, TryLockError};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
-use std::os::unix::net::UnixListener as StdUnixListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -119,15 +118,16 @@ impl DirectoryListener {
             result => result?,
         }
         let copy = directory.try_clone()?;
-        let result = trenza::run_with_disk_timeout(move || bind_socket(&copy));
-        let socket = match result.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into())) {
+        let removal = trenza::run_with_disk_timeout(move || remove_socket(&copy));
+        let removal = removal.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into()));
+        let socket = match removal.and_then(|()| bind_socket(&directory)) {
             Err(error)
                 if trenza::is_disk_fault(&error) || error.kind() == io::ErrorKind::TimedOut =>
             {
                 warn!(%error, "cannot create control.sock until state_directory is writable");
                 None
             }
-            result => Some(register_socket(result?)?),
+            result => Some(result?),
         };
         Ok(Self {
             socket,
@@ -154,11 +154,9 @@ impl DirectoryListener {
             let own_inode = self.socket.as_ref().map(|(_, inode)| *inode);
             if !metadata.is_ok_and(|metadata| Some(metadata.ino()) == own_inode) {
                 let copy = self.locked_directory.try_clone();
-                let result = tokio::task::spawn_blocking(move || bind_socket(&copy?)).await;
-                match result
-                    .unwrap_or_else(|error| Err(error.into()))
-                    .and_then(register_socket)
-                {
+                let removal = tokio::task::spawn_blocking(move || remove_socket(&copy?)).await;
+                let removal = removal.unwrap_or_else(|error| Err(error.into()));
+                match removal.and_then(|()| bind_socket(&self.locked_directory)) {
                     Ok(socket) => return socket,
                     Err(error) => debug!(%error, "cannot bind control.sock again"),
                 }
@@ -182,19 +180,18 @@ impl DirectoryListener {
     }
 }
 
-fn register_socket((socket, inode): (StdUnixListener, u64)) -> io::Result<(UnixListener, u64)> {
-    socket.set_nonblocking(true)?;
-    Ok((UnixListener::from_std(socket)?, inode))
+/// On a frozen disk this blocks even if there is no socket, so its return shows that a bind will not.
+fn remove_socket(directory: &File) -> io::Result<()> {
+    match std::fs::remove_file(get_socket_path(directory)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
 }
 
-/// Replaces the socket in `directory`, and returns the new one with its inode number.
-fn bind_socket(directory: &File) -> io::Result<(StdUnixListener, u64)> {
+/// Returns a new socket in `directory` with its inode number.
+fn bind_socket(directory: &File) -> io::Result<(UnixListener, u64)> {
     let path = get_socket_path(directory);
-    match std::fs::remove_file(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-        result => result?,
-    }
-    let listener = StdUnixListener::bind(&path)?;
+    let listener = UnixListener::bind(&path)?;
     // The directory's owner may have replaced the socket with a link, which chmod(2) would follow.
     let flags = libc::O_PATH | libc::O_NOFOLLOW;
     let entry = File::options().read(true).custom_flags(flags).open(&path)?;
