@@ -4,6 +4,7 @@
 mod flow_table;
 mod moves;
 
+use std::convert::Infallible;
 use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -47,6 +48,15 @@ struct FlowState {
     reply_count: u64,
     source: Peer,
     mobility: Mobility,
+}
+
+/// How a flow's datagrams end on one gateway.
+#[derive(Default)]
+struct UplinkEnd {
+    /// The gateway gets no further datagram.
+    stop: CancellationToken,
+    /// It drops those that it has not delivered yet.
+    discard: CancellationToken,
 }
 
 impl Forward {
@@ -178,17 +188,22 @@ impl Forward {
                 .await;
         }
         let lease = self.dialer.acquire().await?;
-        let (connection, stop) = (&lease.connection, CancellationToken::new());
+        let (connection, end) = (&lease.connection, UplinkEnd::default());
         let timeout = state.backlog.get_max_age();
         state.mobility.record_connection(connection);
         let mobility = state.mobility;
         let stop_when_evicted = async {
-            tokio::select! {
-                () = self.dialer.wait_for_eviction(&lease) => {}
-                () = self.wait_for_move(connection, mobility) => {}
-            }
-            stop.cancel();
+            self.dialer.wait_for_eviction(&lease).await;
+            end.stop.cancel();
             sleep(timeout).await;
+        };
+        // It has no timeout, since a slow gateway's datagrams must not arrive after those of the next.
+        let stop_for_move = async {
+            self.wait_for_move(connection, mobility).await;
+            end.stop.cancel();
+            sleep(Duration::from_millis(self.config.deadline_ms.into())).await;
+            end.discard.cancel();
+            std::future::pending::<Infallible>().await
         };
         let stop_replies = CancellationToken::new();
         let send = async {
@@ -198,7 +213,7 @@ impl Forward {
                 state.source,
                 &mut state.backlog,
                 connection,
-                &stop,
+                &end,
                 feed_flow,
             )
             .await
@@ -208,6 +223,7 @@ impl Forward {
             result = futures_util::future::try_join(send, receive) => {
                 result.map(drop).inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
             }
+            never = stop_for_move => match never {},
             () = stop_when_evicted => bail!("the gateway did not end the flow within {timeout:?}"),
         }
     }
@@ -248,7 +264,7 @@ impl Forward {
         source: Peer,
         backlog: &mut Backlog,
         connection: &Connection,
-        stop: &CancellationToken,
+        end: &UplinkEnd,
         feed_flow: &FeedFlow<'_>,
     ) -> Result<()> {
         loop {
@@ -259,9 +275,21 @@ impl Forward {
             };
             let mut stream = open_stream(flow, connection, resume).await?;
             feed_flow.record_stream(Some(connection));
-            let first_index = backlog.first_index();
-            let copy = flow.copy_to_stream(backlog, connection, &mut stream.send, stop);
-            match copy.await {
+            let (first_index, is_last) = (backlog.first_index(), end.discard.is_cancelled());
+            let copy = async {
+                (flow.copy_to_stream(backlog, connection, &mut stream.send, &end.stop)).await?;
+                udp::wait_for_end(&mut stream.receive).await
+            };
+            let result = tokio::select! {
+                result = copy => result,
+                // An empty stream replaces this one, so its end proves that nothing more is delivered.
+                () = end.discard.cancelled(), if !is_last => {
+                    stream.send.reset(EXPIRY_CODE);
+                    self.counters.record_dropped_datagrams(backlog.drop_sent());
+                    continue;
+                }
+            };
+            match result {
                 Err(error) if error.is::<DeadlineExceeded>() => {
                     if backlog.first_index() > first_index {
                         feed_flow.record_delivery();
@@ -271,8 +299,7 @@ impl Forward {
                     self.record_close(source.remote, result);
                     self.counters.record_open();
                 }
-                Err(error) => return Err(error),
-                Ok(()) => return udp::wait_for_end(&mut stream.receive).await,
+                result => return result,
             }
         }
     }

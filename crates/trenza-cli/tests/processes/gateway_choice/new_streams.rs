@@ -1,6 +1,7 @@
 //! Open streams keep their gateway, and have no effect on where new ones start.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -256,4 +257,41 @@ fn video_and_an_upload_leave_a_former_gateway_with_its_own_store_once_it_is_over
         get_status(&testbed.gateways[0])["uploads"]["active_count"],
         0
     );
+}
+
+#[test]
+fn video_stays_in_order_when_it_leaves_a_gateway_that_is_slower_than_its_deadline() {
+    let mut testbed = create_clean_testbed(2, 12, 8);
+    let [forward, service] = add_udp_forward(&mut testbed, 0, Some(300));
+    let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
+    (testbed.gateways[0].merge_config(toml! { workers = 1 })).unwrap();
+    let [old, new] = [0, 1].map(|index| testbed.network.relay.routes()[index].listen);
+    set_gateways(&mut testbed, [old]);
+    testbed.start().unwrap();
+    service.set_nonblocking(true).unwrap();
+    let (mut sent_count, mut received) = (0u32, Vec::new());
+    // Returns the number of sources so far.
+    let mut send_datagrams = |count| {
+        for _ in 0..count {
+            sent_count += 1;
+            client.send_to(&sent_count.to_be_bytes(), forward).unwrap();
+            std::thread::sleep(Duration::from_millis(5));
+            let mut buffer = [0; 4];
+            while let Ok((_, source)) = service.recv_from(&mut buffer) {
+                received.push((u32::from_be_bytes(buffer), source));
+            }
+        }
+        assert!(received.is_sorted(), "{received:?}");
+        HashSet::<_>::from_iter(received.iter().map(|(_, source)| *source)).len()
+    };
+    wait_until("the first datagram", || send_datagrams(1) == 1);
+    set_gateways(&mut testbed, [new]);
+    testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    wait_until("the flow's move", || {
+        testbed.gateways[0].send_signal(Signal::STOP).unwrap();
+        send_datagrams(120);
+        testbed.gateways[0].send_signal(Signal::CONT).unwrap();
+        send_datagrams(4) > 1
+    });
+    send_datagrams(200);
 }
