@@ -140,6 +140,20 @@ fn vehicle_stays_and_dials_rarely_while_every_gateway_is_overloaded() {
 }
 
 #[test]
+fn vehicle_avoids_a_gateway_that_answers_late_without_a_report() {
+    let mut cluster = Cluster::start("--", 0);
+    cluster.overloaded_nodes = vec![0];
+    for index in 0..400 {
+        // The vehicle cannot tell this delay from a queue at node 1.
+        let config = build_link(10_000, if index % 40 < 6 { 30 } else { 70 }, 0.0);
+        let network = &mut cluster.vehicle.network;
+        network.links[0].set_config(network.now, config);
+        cluster.run_step();
+    }
+    assert_eq!(cluster.primaries.len(), 1, "{:?}", cluster.primaries);
+}
+
+#[test]
 fn short_overloads_cause_no_move() {
     let mut cluster = Cluster::start("---", 0);
     for _ in 0..20 {

@@ -24,6 +24,10 @@ const SAMPLE_WEIGHT: f32 = 1.0 / 16.0;
 /// The mean throttles that permit a move. The gap between them is the hysteresis.
 const MIN_PRIMARY_THROTTLE: f32 = 0.5;
 const MAX_CANDIDATE_THROTTLE: f32 = 0.2;
+/// A worker with few clients reports no overload, so a candidate's mean delay counts too. One late answer
+/// does not reach the limit.
+const MAX_CANDIDATE_DELAY: Duration = Duration::from_millis(15);
+const MAX_DELAY_SAMPLE: Duration = Duration::from_millis(50);
 /// Below this mean throttle, the overload has ended.
 const END_THROTTLE: f32 = 0.1;
 /// Before the first trial. Its spread is long against the seconds in which a move takes effect. Time in
@@ -56,6 +60,7 @@ struct Trial {
     sample_count: u8,
     candidate_throttle_sum: f32,
     primary_throttle_sum: f32,
+    delay_sum: Duration,
 }
 
 /// The end of a gateway's latest trial.
@@ -118,6 +123,14 @@ fn predict_throttle(core: &Core, primary: PeerId, candidate: PeerId) -> f32 {
     let rates = list_links(core, primary).map(|link| link.congestion.rate());
     let (now, rate) = (core.context.now, rates.max().unwrap_or(0));
     (list_links(core, candidate).map(|link| link.compute_throttle(now, rate))).fold(0.0, f32::max)
+}
+
+/// By how much `candidate` has answered late on its most prompt link, up to `MAX_DELAY_SAMPLE`.
+fn measure_delay(core: &Core, candidate: PeerId, probe_time: Instant) -> Duration {
+    let links = list_links(core, candidate);
+    let answered = links.filter(|link| link.health.latest_round_trip() >= probe_time);
+    let delays = answered.map(|link| link.rtt.latest().saturating_sub(link.rtt.min()));
+    delays.fold(MAX_DELAY_SAMPLE, Duration::min)
 }
 
 impl Client {
@@ -244,6 +257,7 @@ impl Client {
     ) -> Phase {
         let (now, candidate) = (core.context.now, trial.gateway);
         if confirm_gateway(core, candidate, trial.probe_time) {
+            trial.delay_sum += measure_delay(core, candidate, trial.probe_time);
             trial.probe_time = now;
             trial.sample_count += 1;
             trial.primary_throttle_sum += primary_throttle;
@@ -252,6 +266,7 @@ impl Client {
         }
         let compute_mean = |sum: f32| sum / f32::from(TRIAL_SAMPLE_COUNT);
         let has_failed = trial.deadline <= now
+            || trial.delay_sum / u32::from(TRIAL_SAMPLE_COUNT) > MAX_CANDIDATE_DELAY
             || compute_mean(trial.candidate_throttle_sum) > MAX_CANDIDATE_THROTTLE;
         if !has_failed && trial.sample_count < TRIAL_SAMPLE_COUNT {
             return Phase::Comparing(trial);
@@ -261,7 +276,7 @@ impl Client {
             && compute_mean(trial.primary_throttle_sum) >= MIN_PRIMARY_THROTTLE
             && self.rebalancing.shedding.mean_throttle >= MIN_PRIMARY_THROTTLE
             && self.can_promote(core, primary, candidate);
-        tracing::debug!(primary, candidate, should_move, "overload trial ended");
+        tracing::debug!(primary, candidate, should_move, ?trial.delay_sum, "overload trial ended");
         if should_move {
             self.change_primary(core, candidate);
         }
@@ -314,6 +329,7 @@ impl Trial {
             sample_count: 0,
             candidate_throttle_sum: 0.0,
             primary_throttle_sum: 0.0,
+            delay_sum: Duration::ZERO,
         }
     }
 }
