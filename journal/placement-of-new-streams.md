@@ -38,4 +38,6 @@ While a direct stream stays behind, the vehicle has two gateways in use, and pro
 Release 0.5 has the same figure, 1,773, if only one of its two connections has such a stream. Vehicles whose services are behind connectors are not affected.
 A direct connection that opens just after a move waits one round trip for the new gateway's answers. Direct UDP video stays on the gateway to which a failure has moved it.
 
+[One-way video and throttled uploads later began to move too](moving-load-between-gateways.md).
+
 **Tests.** `gateway_choice::new_streams`, `a_better_gateway_or_certificate_supersedes_a_connection_once_and_drains_none`.
