@@ -37,7 +37,7 @@ not timed apart.
 | Close together | 257 ms | 3.5 ms |
 
 The first version took the permit for a connecting thread inside the stream's task. A task that waits for its poll budget could
-then have held up other vehicles, so the permit is now taken by a task of its own.
+then have held up other vehicles, so the permit was next taken by a task of its own. That still [limited the rate](direct-connections-after-a-crash.md), and the threads now take their requests themselves.
 
 ## Names
 
