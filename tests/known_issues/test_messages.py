@@ -9,6 +9,7 @@ ENTRIES = [
     create_regression("messages.check_first_messages_after_unseen_gateway_crash"),
     create_regression("messages.check_first_messages_after_unseen_site_crash"),
     create_regression("messages.check_messages_at_crash_during_agent_pause"),
+    create_regression("messages.check_messages_after_crash_of_both_gateways_in_outage"),
     create_regression("messages.check_large_message_at_gateway_stop"),
     create_regression("messages.check_large_message_at_connector_stop"),
     create_regression("messages.check_unsent_messages_at_gateway_stop"),

@@ -125,6 +125,34 @@ def check_messages_at_crash_during_agent_pause(has_trigger: bool) -> None:
     )
 
 
+def check_messages_after_crash_of_both_gateways_in_outage(has_trigger: bool) -> None:
+    """Waiting messages take a third gateway without a verdict on the standby that has their session request."""
+    service = FEED._replace(has_connector=True)
+    testbed, link, received = Testbed([service], gateway_count=3), Link(30), []
+    testbed.start_agent([link])
+    primary, standby, _ = testbed.rank_gateways()
+    start_flows(testbed.open_connection(service), 0.02)
+    start_thread(receive_messages, testbed.listeners[service], received)
+    time.sleep(2)
+    # The standby still answers probes when the primary stalls, and the connector's answer does not arrive.
+    testbed.connectors[0].process.send_signal(signal.SIGSTOP)
+    primary.stop_process()
+    time.sleep(1)
+    with socket.create_connection(("127.3.0.1", service.port)) as client:
+        client.sendall(b"message")
+    time.sleep(0.3)
+    link.is_blocked = True
+    time.sleep(0.2)
+    testbed.connectors[0].process.send_signal(signal.SIGCONT)
+    time.sleep(4)
+    if has_trigger:
+        standby.stop_process()
+    link.is_blocked = False
+    assert wait_until(lambda: received, link.compute_bound()), (
+        "the message has not arrived within the bound"
+    )
+
+
 def check_large_message_at_gateway_stop(
     has_trigger: bool, has_connector: bool = False
 ) -> None:

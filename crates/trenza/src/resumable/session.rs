@@ -188,7 +188,9 @@ impl SessionManager {
             let is_replaced =
                 |connections: &Connections| connections.primary.as_ref().map(Connection::id) != id;
             let other = demand.connection.lock().take();
-            let find_detour = wait_for_detour(self.state.subscribe(), connections.clone());
+            let (state, routes) = (self.state.subscribe(), connections.clone());
+            let find_detour =
+                |connection| wait_for_detour(state.clone(), routes.clone(), connection);
             let keep_session = async {
                 if let Some(other) = other.filter(|other| Some(other.id()) != id) {
                     // A standby that has just been replaced still answers, and the primary may not.
@@ -200,6 +202,7 @@ impl SessionManager {
                     tokio::select! {
                         () = self.keep_session_until_refusal(&other) => {}
                         () = wait_for_release => {}
+                        Some(standby) = find_detour(Some(other.clone())) => return standby,
                     }
                 }
                 let keep_on_primary = async {
@@ -210,7 +213,7 @@ impl SessionManager {
                 };
                 tokio::select! {
                     standby = keep_on_primary => standby,
-                    Some(standby) = find_detour => standby,
+                    Some(standby) = find_detour(primary.clone()) => standby,
                 }
             };
             tokio::select! {
@@ -289,10 +292,11 @@ impl SessionManager {
     }
 }
 
-/// Returns the standby connection once a request waits for a stalled primary, and the standby works.
+/// Returns the standby connection once a request waits on the stalled `connection`, and the standby works.
 async fn wait_for_detour(
     mut state: watch::Receiver<SessionState>,
     connections: watch::Receiver<Connections>,
+    connection: Option<Connection>,
 ) -> Option<Connection> {
     loop {
         drop(
@@ -302,11 +306,9 @@ async fn wait_for_detour(
                 .ok()?,
         );
         sleep(DETOUR_CHECK_INTERVAL).await;
-        let Connections {
-            primary, standby, ..
-        } = connections.borrow().clone();
+        let standby = connections.borrow().standby.clone();
         if matches!(*state.borrow(), SessionState::Pending)
-            && primary.is_some_and(|primary| primary.is_stalled())
+            && connection.as_ref().is_some_and(Connection::is_stalled)
             && let Some(standby) = standby.filter(|standby| !standby.is_stalled())
         {
             return Some(standby);
