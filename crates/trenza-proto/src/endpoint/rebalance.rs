@@ -164,14 +164,15 @@ impl Client {
 
     fn may_promote(&self, core: &Core, primary: PeerId, gateway: PeerId) -> bool {
         self.directory.get_placement_rank(gateway) < self.directory.get_placement_rank(primary)
+            && self.rebalancing.claim_end <= core.context.now
             && has_headroom(core, gateway)
             && self.can_promote(core, primary, gateway)
     }
 
-    /// The conditions that depend on neither rank nor load.
+    /// The conditions of a move from an overloaded gateway too. A claim of the standby is none of them,
+    /// since the overload itself causes one, by making feeds leave the primary's route.
     fn can_promote(&self, core: &Core, primary: PeerId, gateway: PeerId) -> bool {
-        self.rebalancing.claim_end <= core.context.now
-            && !self.directory.is_avoided(core.context.now, gateway)
+        !self.directory.is_avoided(core.context.now, gateway)
             && core.has_regular_link(gateway)
             && self.can_replace_gateway(core, primary, gateway)
             && has_movable_connections(core)
@@ -332,8 +333,8 @@ impl Client {
 }
 
 impl Endpoint {
-    /// Client: keeps rebalancing from replacing or promoting the standby for the next 3 s. Call it repeatedly
-    /// while streams depend on that connection.
+    /// Client: keeps rebalancing from replacing or promoting the standby for the next 3 s, unless the primary
+    /// is overloaded. Call it repeatedly while streams depend on that connection.
     pub fn keep_standby(&mut self, now: Instant) {
         if let Role::Client(client) = &mut self.role {
             client.rebalancing.claim_end = now + STANDBY_CLAIM_DURATION;

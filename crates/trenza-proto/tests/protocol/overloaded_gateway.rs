@@ -154,6 +154,19 @@ fn vehicle_avoids_a_gateway_that_answers_late_without_a_report() {
 }
 
 #[test]
+fn vehicle_leaves_although_its_feed_has_claimed_the_standby() {
+    for (sites, expected) in [("---", 1), ("aba", 2)] {
+        let mut cluster = Cluster::start(sites, 0);
+        for _ in 0..27 {
+            let network = &mut cluster.vehicle.network;
+            network.client.keep_standby(network.instant());
+            cluster.run_for(1, &[0]);
+        }
+        assert_eq!(cluster.primaries.last().unwrap().1, expected, "{sites}");
+    }
+}
+
+#[test]
 fn short_overloads_cause_no_move() {
     let mut cluster = Cluster::start("---", 0);
     for _ in 0..20 {
