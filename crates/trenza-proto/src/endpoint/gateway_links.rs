@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::Core;
 use super::client::Client;
 use super::directory::CurrentAddress;
-use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, Links, PeerId, ProbeRole};
+use crate::link::{BACKUP_PROBE_INTERVAL, Link, LinkHealth, LinkId, Links, PeerId, ProbeRole};
 use crate::scheduler::MIN_FEED_BACKLOG;
 use crate::stall::compute_recovery_bound;
 use crate::{Class, ClassSet, ConnectionError, FourTuple, Instant, InterfaceConfig, InterfaceId};
@@ -320,13 +320,29 @@ fn is_feed_waiting(core: &Core, gateway: PeerId) -> bool {
         && backlogs.sum::<u64>() > MIN_FEED_BACKLOG
 }
 
+/// The link that is probed more often for a feed's backlog: the fastest of at least two regular ones. A modem may keep
+/// the probes and return slower, so another link must have a shorter queue for promise 3.
+fn select_backlog_link(links: &Links, gateway: PeerId) -> Option<LinkId> {
+    let ids = links.list_peer_link_ids(gateway);
+    let regular = ids.iter().filter_map(|id| {
+        let link = links
+            .get(*id)
+            .filter(|link| link.policy().is_unrestricted())?;
+        link.rtt.has_sample().then(|| (link.least_rtt(), *id))
+    });
+    let (_, fastest) = regular.clone().min()?;
+    (regular.count() > 1).then_some(fastest)
+}
+
 /// Returns when the roles expire.
 fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
     let members = core.list_members(gateway);
-    let used_classes = members
+    let used_classes: ClassSet = members
         .flat_map(|member| member.registration.used_classes.iter())
         .collect();
-    let is_feed_waiting = is_feed_waiting(core, gateway);
+    let backlog_link = select_backlog_link(&core.context.links, gateway)
+        .filter(|_| used_classes.contains(Class::Realtime));
+    let is_feed_waiting = backlog_link.is_some() && is_feed_waiting(core, gateway);
     let context = &mut core.context;
     let ids = context.links.list_peer_link_ids(gateway);
     let has_regular_link = context.links.list_peer_links(gateway).any(|link| {
@@ -372,11 +388,7 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
         let interval = (backup_rtt.filter(|_| !link.policy().backup))
             .and_then(|backup_rtt| compute_probe_interval(link.rtt.min(), backup_rtt));
         link.health.limit_idle_interval(interval);
-        let policy = link.policy();
-        let may_have_backlog = role == ProbeRole::Stalled
-            && !policy.backup
-            && policy.classes.contains(Class::Realtime)
-            && used_classes.contains(Class::Realtime);
+        let may_have_backlog = role == ProbeRole::Stalled && backlog_link == Some(id);
         if may_have_backlog {
             expiry = expiry.min(context.now + BACKLOG_CHECK_INTERVAL);
         }

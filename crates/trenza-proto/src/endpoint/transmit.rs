@@ -186,7 +186,10 @@ impl Core {
         let send_time = modems.defer_send_time(context, id, send_time);
         let link = context.links.get_mut(id)?;
         let rate = link.congestion.rate();
-        let next_class = link.queue.next_class();
+        let next_class = match link.restart_limiter.has_feed_priority(now) {
+            true => link.queue.next_class().map(|_| first_class),
+            false => link.queue.next_class(),
+        };
         link.set_busy(now, next_class.is_some());
         let Some(class) = next_class.filter(|_| send_time <= now && may_send) else {
             if next_class.is_none() && send_time != Instant::NEVER {

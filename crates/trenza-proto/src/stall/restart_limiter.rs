@@ -27,7 +27,7 @@ const REALTIME_LEAD: Duration = Duration::from_millis(30);
 #[derive(Debug, Default)]
 pub(crate) struct RestartRateLimiter {
     restart: Option<Box<Restart>>,
-    /// Until this time, a feed's backlog is not limited, and video and uploads wait.
+    /// Until this time, a feed's backlog is not limited and precedes all other data, and video and uploads wait.
     feed_priority_end: Instant,
 }
 
@@ -48,6 +48,11 @@ impl RestartRateLimiter {
         if restart.former_rate >= RELEASE_RATE && now < restart.time + LATE_STALL {
             self.feed_priority_end = restart.time + LATE_STALL;
         }
+    }
+
+    /// Whether the lower classes have to do without their minimum share, because a feed catches up.
+    pub(crate) fn has_feed_priority(&self, now: Instant) -> bool {
+        now < self.feed_priority_end
     }
 
     pub(crate) fn rate(&self) -> Option<u64> {

@@ -7,8 +7,8 @@ use super::baseline::Margin;
 use crate::Instant;
 use crate::congestion::{PACKET_SIZE, Restart, count_seconds, offset_instant};
 
-/// The window holds this many seconds at the measured rate, which is a quarter of the recovery bound.
-const MAX_FLIGHT_DURATION: f32 = 0.25;
+/// The window holds this many seconds at the measured rate, which is a fifth of the recovery bound.
+const MAX_FLIGHT_DURATION: f32 = 0.2;
 /// Jitter can make fewer bytes arrive together on any link.
 const MIN_MEASURED_BYTES: f32 = 2.5 * PACKET_SIZE;
 /// By how much jitter may have shortened the time between two arrivals.

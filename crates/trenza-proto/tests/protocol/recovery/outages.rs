@@ -101,25 +101,29 @@ fn feed_does_not_flood_a_link_that_returns_slower() {
 }
 
 #[test]
-fn only_a_backlog_raises_the_rate_of_probes_and_only_for_a_limited_time() {
-    let count_probes = |has_feed: bool, silence_s: u64| {
-        let (mut network, mut feeds) = start_monitor(true);
+fn only_a_backlog_raises_the_rate_of_probes_on_one_of_several_links_for_a_limited_time() {
+    let count_probes = |link_count: usize, has_feed: bool, silence_s: u64| {
+        let mut network = Setup::new(vec![build_deep_link(20_000); link_count], 1, 1).start();
+        let pair = network.connect(Class::Realtime);
+        let mut feeds = vec![Feed::start_monitor(&mut network, pair, true)];
         run_feeds(&mut network, &mut feeds, Duration::from_secs(10));
         network.run_for(Duration::from_secs(1));
         feeds.truncate(has_feed.into());
-        network.set_black_hole(0, true);
+        (0..link_count).for_each(|link| network.set_black_hole(link, true));
         run_feeds(&mut network, &mut feeds, Duration::from_secs(silence_s));
         let count_sent = |network: &Network| network.client.stats().sent_datagrams;
         let previous_count = count_sent(&network);
         run_feeds(&mut network, &mut feeds, Duration::from_secs(6));
         (count_sent(&network) - previous_count) / 6
     };
-    let idle_count = count_probes(false, 5);
-    let counts = [5, 60].map(|silence_s| count_probes(true, silence_s) - idle_count);
-    assert!(
-        idle_count <= 12 && (15..=17).contains(&counts[0]) && counts[1] == 0,
-        "{idle_count}, {counts:?}"
-    );
+    for (link_count, silence_s, expected) in [(2, 5, 15..=18), (2, 60, 0..=1), (1, 5, 0..=1)] {
+        let [idle_count, count] =
+            [false, true].map(|has_feed| count_probes(link_count, has_feed, silence_s));
+        assert!(
+            idle_count <= 12 * link_count as u64 && expected.contains(&count.abs_diff(idle_count)),
+            "link_count = {link_count}, silence_s = {silence_s}: {idle_count}, {count}"
+        );
+    }
 }
 
 #[test]
@@ -166,4 +170,25 @@ fn many_streams_are_probed_after_an_outage_only_if_the_link_has_become_slow() {
         );
         assert_eq!(split_count > 35, kbit_s == 256, "{first_lengths:?}");
     }
+}
+
+#[test]
+fn backlog_of_a_feed_leaves_the_other_classes_no_minimum_share() {
+    let (mut network, mut feeds) = start_monitor(true);
+    network.links[0].set_config(network.now, build_link(20_000, 20, 0.0));
+    let pair = network.connect(Class::Standard);
+    feeds.push(Feed::start(
+        &mut network,
+        pair,
+        true,
+        2000,
+        milliseconds(20),
+    ));
+    run_through_outage(&mut network, &mut feeds, Outage::BlackHole);
+    let [feed_offset, other_offset] = [0, 1].map(|index| feeds[index].read);
+    while feeds[0].read < feed_offset + BACKLOG_LENGTH * 9 / 10 {
+        run_feeds(&mut network, &mut feeds, milliseconds(1));
+    }
+    let other_bytes = feeds[1].read - other_offset;
+    assert!(other_bytes < 4000, "{other_bytes}");
 }
