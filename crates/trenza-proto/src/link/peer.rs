@@ -41,8 +41,8 @@ pub(crate) struct Peer {
     pub(crate) buffered_bytes: u64,
     /// The members' streams that need a stall probe.
     pub(crate) stalled_count: usize,
-    /// Server: the members' packets in a delayed feed queue.
-    pub(crate) feed_limit: RateLimit<250>,
+    /// Server: the members' packets in a delayed feed queue. The burst admits a feed's backlog of 30 s.
+    pub(crate) feed_limit: RateLimit<1000>,
     /// Client: one link for each interface that is up, while the gateway has members.
     pub(crate) links: SmallVec<[LinkId; 4]>,
     /// Client: the gateway's position in the configuration.
