@@ -13,4 +13,7 @@ vehicle was served again. An agent replaced `usage.json`, which lifted its `mont
 | **A state file is not replaced if its mount has changed and its content is unknown** | Chosen for the JSON files. The save fails, and its warning asks for a restart |
 | **The files of revocation lists keep each list that the process has not written** | Chosen for those. The union is always right, and loses no revocation that arrives before the restart |
 
-**Test.** `a_process_that_started_without_its_state_disk_replaces_none_of_its_files`.
+The first version knew only the latest content. An independent check, by a model, detached the disk, let one save go to the bare mount point, and mounted the disk again:
+the process took its own earlier file for a stranger's, saved nothing more, and the restart lifted a `monthly_limit`. It now also knows what it has left on earlier mounts.
+
+**Tests.** `a_process_that_started_without_its_state_disk_replaces_none_of_its_files`, `a_state_disk_that_returns_gets_the_next_save`.

@@ -32,6 +32,8 @@ struct KnownFile {
     path: PathBuf,
     mount_id: Option<MountId>,
     content_hash: Option<u64>,
+    /// What it has left on earlier mounts, which may return.
+    former_hashes: Vec<u64>,
 }
 
 /// The device's numbers, and the mount's ID, which Linux reports from 5.8 on.
@@ -61,12 +63,17 @@ impl KnownFile {
                 content => Some(hash_content(&content?)),
             };
             ensure!(
-                content_hash.is_none() || content_hash == self.content_hash,
+                content_hash.is_none_or(|hash| {
+                    Some(hash) == self.content_hash || self.former_hashes.contains(&hash)
+                }),
                 "{} was mounted after the start; restart this process to use it",
                 self.path.display()
             );
         }
         replace_file(&self.path, bytes)?;
+        if mount_id != self.mount_id {
+            self.former_hashes.extend(self.content_hash);
+        }
         (self.mount_id, self.content_hash) = (mount_id, Some(hash_content(bytes)));
         Ok(())
     }
@@ -98,6 +105,7 @@ impl StateFile {
             path,
             mount_id,
             content_hash,
+            former_hashes: Vec::new(),
         };
         (Self(Arc::new(Mutex::new(file))), content)
     }

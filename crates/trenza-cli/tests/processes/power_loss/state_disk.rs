@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 
 use nix::sched::{CloneFlags, unshare};
 use rustix::process::Signal;
+use trenza_linux::state_file::StateFile;
 use trenza_testbed::{Node, Service};
 
 use super::Mount;
@@ -64,6 +65,25 @@ fn a_process_that_started_without_its_state_disk_replaces_none_of_its_files() {
     }
     testbed.gateways[0].start().unwrap();
     wait_for_status(&testbed.gateways[0], "/credentials/revoked_count", 1);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_state_disk_that_returns_gets_the_next_save() {
+    unshare(CloneFlags::CLONE_NEWNS).unwrap();
+    run_on_path("mount --make-rprivate", "/".as_ref());
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("state.json");
+    let runtime = tokio::runtime::Builder::new_current_thread().build();
+    let (file, _) = StateFile::open::<u32>(path.clone());
+    runtime.unwrap().block_on(async {
+        file.try_save(1).await.unwrap();
+        run_on_path("mount -t tmpfs tmpfs", directory.path());
+        file.try_save(2).await.unwrap();
+        run_on_path("umount", directory.path());
+        file.try_save(3).await.unwrap();
+    });
+    assert_eq!(StateFile::open::<u32>(path).1, 3);
 }
 
 #[test]

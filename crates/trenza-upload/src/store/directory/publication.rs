@@ -102,6 +102,10 @@ impl VehicleDirectory<'_> {
         path: &Path,
         on_read: &impl Fn(),
     ) -> Result<KeyContent, SaveError> {
+        // A consumer that has taken the whole directory may not look into it again.
+        if self.is_displaced()? {
+            return Err(anyhow!("the vehicle's directory was moved during the upload").into());
+        }
         let name = path.file_name().unwrap_or_default();
         match linkat(CWD, source_path, &self.file, name, AtFlags::empty()).map_err(io::Error::from)
         {
@@ -195,6 +199,15 @@ impl VehicleDirectory<'_> {
         }
     }
 
+    /// Whether a consumer has removed or moved this directory.
+    fn is_displaced(&self) -> io::Result<bool> {
+        let entry = (self.root).open_entry(&self.upload.vehicle, OFlags::DIRECTORY);
+        match ignore_not_found(entry)? {
+            Some(present) => Ok(present.metadata()?.ino() != self.file.metadata()?.ino()),
+            None => Ok(true),
+        }
+    }
+
     /// Syncs the entry at `path`, and marks its file if that fails.
     async fn sync_entry(&self, path: &Path) -> Result<(), SaveError> {
         let request_time = Instant::now();
@@ -203,19 +216,21 @@ impl VehicleDirectory<'_> {
             // Concurrent uploads share any sync that has started since their links were created.
             if times.success_time <= Some(request_time) {
                 let start_time = Instant::now();
-                (self.root.sync_directories(&self.upload.vehicle))
+                let result = ignore_not_found(self.root.sync_directories(&self.upload.vehicle))
                     .inspect_err(|_| times.failure_time = Some(Instant::now()))?;
-                times.success_time = Some(start_time);
+                match result {
+                    Some(()) => times.success_time = Some(start_time),
+                    // The directory may be back before the next check.
+                    None => self.file.sync_all()?,
+                }
             }
             if times.failure_time >= Some(self.open_time) {
                 return Err(io::Error::other("a sync of the vehicle's directory failed"));
             }
             // A consumer may have moved the directory away, and the entry with it.
-            let present = self
-                .root
-                .open_entry(&self.upload.vehicle, OFlags::DIRECTORY)?;
-            if present.metadata()?.ino() != self.file.metadata()?.ino() {
+            if self.is_displaced()? {
                 self.file.sync_all()?;
+                self.root.sync_directories("")?;
             }
             check_write_errors(&self.file)
         };

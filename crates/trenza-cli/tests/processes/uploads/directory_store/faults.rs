@@ -63,6 +63,27 @@ fn a_vehicle_directory_whose_sync_has_failed_is_created_again() {
     run_successfully(&mut command);
 }
 
+#[test]
+fn a_consumer_that_takes_the_vehicles_directory_before_the_receipt_gets_the_file_once() {
+    for script in [
+        "mv uploads/ambulance-001 consumed",
+        "mkdir consumed && mv uploads/ambulance-001/* consumed && rmdir uploads/ambulance-001",
+    ] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let directory = testbed.directory().join("uploads/ambulance-001");
+        let path_option = format!("--trace-path={}", directory.display());
+        start_traced_gateway(&mut testbed, "fsync", "delay_enter=3s", &[&path_option]);
+        let mut command = create_send_command(&testbed, "ecg", b"content");
+        let sender = std::thread::spawn(move || run_successfully(&mut command));
+        wait_until("the file", || directory.join("ecg").exists());
+        run_shell(&testbed, script);
+        sender.join().unwrap();
+        let content = fs::read(testbed.directory().join("consumed/ecg")).unwrap();
+        assert_eq!(content, b"content");
+        assert!(!directory.join("ecg").exists(), "{script}");
+    }
+}
+
 /// A file system with checksums reports damage as EIO.
 #[test]
 fn an_unfinished_file_that_cannot_be_read_is_deleted() {
