@@ -47,7 +47,10 @@ The time for a backlog and its messages' mean delay in seconds, the worst of thr
 A backlog now often waits in the agent through a gateway's restart, with no refusal. Its tickets continued, so the new process waited 5 s for the earlier ones. A chain now ends 1 s after its last delivery
 (`a_backlog_that_has_paused_with_nothing_in_transit_begins_a_new_chain`).
 
-**What remains.** A message that has begun, and needs longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. `known_issue_a_stopping_connector_completes_a_long_message` shows that.
+An independent check, by a model, found that this delayed feeds. A device on the LAN that had connected in an outage had a full socket, so it counted as a long message, and five feeds began one after another, the last after 3 s.
+A `realtime` connection now waits only if its client is known to have closed (`feeds_with_full_sockets_begin_together_after_an_outage`). In other classes such a client still waits, since it may be a message.
+
+**What remains.** Each forward assumes the whole link, and its rate is stale just after a failover: with four busy forwards, a stop cut off 8 of 16 messages, and at a failover all 16. A message that has begun, and needs longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. `known_issue_a_stopping_connector_completes_a_long_message` shows that.
 A message counts with the bytes that its client has written: `sock_diag` has those of a local one, and a remote one with a full window is taken to have 1 MiB more. Several longer ones from other hosts, or clients that connect before they write, can still begin together.
 
 **Cost.** On a slow link, a short message waits behind two long ones, where it used to wait behind 4 MiB. One in transit to the only connector waits for its restart.

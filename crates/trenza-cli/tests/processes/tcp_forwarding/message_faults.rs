@@ -399,6 +399,38 @@ fn an_endless_stream_to_a_refusing_service_is_reset() {
     });
 }
 
+/// Each feed has seconds of the link's rate, so the last would begin only after the others' backlogs.
+#[test]
+#[ignore = "needs root"]
+fn feeds_with_full_sockets_begin_together_after_an_outage() {
+    const FEED_COUNT: usize = 6;
+    run_with_lan(|device| {
+        let mut testbed = create_clean_testbed(1, 1, 1);
+        let listen = SocketAddr::from((LAN_IP, 30000));
+        edit_tables(&mut testbed.agents[0], "forwards", |forwards| {
+            forwards.retain(|forward| forward["service"].as_str() == Some("monitor"));
+            forwards[0]["tcp_listen"] = listen.to_string().into();
+        });
+        testbed.start().unwrap();
+        wait_for_status(&testbed.agents[0], "/forwards/0/state", "connected");
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        sleep(Duration::from_secs(3));
+        let _clients = [(); FEED_COUNT].map(|()| {
+            let mut client = device.enter(|| connect(listen));
+            client.set_nonblocking(true).unwrap();
+            for _ in 0..50 {
+                drop(client.write(&[0; 20_000]));
+            }
+            client
+        });
+        sleep(Duration::from_secs(1));
+        set_outages(&mut testbed, &[0], &[]);
+        let servers = [(); FEED_COUNT].map(|()| testbed.accept(Service::Monitor).unwrap());
+        let lengths = servers.map(|server| rustix::io::ioctl_fionread(&server).unwrap());
+        assert!(lengths.iter().sum::<u64>() < 300_000, "{lengths:?}");
+    });
+}
+
 macro_rules! define_tests {
     ($($name:ident: $fault:expr,)*) => {$(
         #[test]

@@ -80,7 +80,9 @@ impl Record<'_> {
                     continue;
                 }
                 let length = self.estimate_message_length();
-                if !self.entry.has_link_room(id, length, self.read_link_rate()) {
+                if !self.may_be_feed()
+                    && !self.entry.has_link_room(id, length, self.read_link_rate())
+                {
                     Box::pin(self.entry.wait_for_change()).await;
                     continue;
                 }

@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use trenza::Class;
 use trenza_forward::relay::stream::ByteSender;
-use trenza_forward::relay::tcp::MAX_MESSAGE_LENGTH;
+use trenza_forward::relay::tcp::{ClientState, MAX_MESSAGE_LENGTH};
 
 use super::Record;
 
@@ -30,6 +31,12 @@ impl Record<'_> {
             return length;
         }
         length + (self.socket.count_withheld_bytes()).unwrap_or(REMOTE_REMAINDER_LENGTH)
+    }
+
+    /// A full socket hides whether its client has closed, and a feed must not wait for the answer.
+    pub(super) fn may_be_feed(&self) -> bool {
+        self.forward.dialer.class == Class::Realtime
+            && self.socket.get_client_state() != ClientState::Closed
     }
 
     /// In bytes per second.
