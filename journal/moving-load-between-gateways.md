@@ -21,7 +21,7 @@ The rules are in `endpoint/rebalance/shedding.rs`, `agent/upload/moves.rs` and `
 ## Results
 
 96 vehicles of `programs/cost.toml` through release builds on one shared machine, with a cgroup quota of period 10 ms for each gateway. Several runs
-were invalid by a generator lag of 10 to 15 ms. They precede the last two items under "What failed".
+were invalid by a generator lag of 10 to 15 ms. They precede the last three items under "What failed"; a development build with all of them had 99.9% from 10 s on in the first case.
 Goodput is that of 10 s windows, and an upload counts only once its backlog is gone.
 
 | Case | Release 0.5 | Before this change | With it |
@@ -44,13 +44,14 @@ varied by more than that margin between runs, so this row ranks nothing.
 - **Never giving up saved parts.** With separate stores, 30 MB files stayed on the slow gateway, and goodput at 82%. A file now starts again, once, when the overload has cost as many bytes as it has saved.
 - **Moving every one-way flow.** RFC 3550 section 8.2 lets an RTP receiver discard a known SSRC from a new address, and GStreamer's `rtpsession.c` does so by default. RTP and flows with replies stay.
 - **Trusting a silent candidate.** A worker with under 12 vehicles reports nothing, and an independent check, by a model, saw 5 of 9 vehicles move onto such saturated gateways. With a limit on the candidate's delay, 2 did.
+- **Counting a queue only while it is reported.** The same check gave three of four gateways 6% of a core in periods of 40 ms, and the moves nearly stopped with 33 to 53% of the video on time. A trace showed a queue in a third of the
+  samples, and link estimates of 150 kB/s, so that the limit rarely bound and the mean throttle stayed at 0.3 to 0.5. Counting a limit near its minimum changed nothing. A queue of over 60 ms now counts for a second, and 98% was on time after 32 s, in one run.
 - [Video was reordered at a move](video-reordered-at-a-move.md), and [a feed on its standby blocked the move](claimed-standby-blocked-a-move.md).
 
 ## Left
 
-- A gateway that does not report is not left. That is one with under 12 vehicles on a worker, and at times one that is suspended in long slices and empties its socket in between. With the lab's own limit,
-  `slow_gateway.toml` had 94.5% and 99.4% of its video on time. In the independent check, with three of four gateways at 6% of a core in periods of 40 ms, the moves stopped while video was late.
-  That cause is untraced. I guessed at a collapsed estimate of the link, but counting a limit near its minimum as a full throttle changed nothing: 37% of the video was on time, against 42%.
+- A worker with under 12 vehicles reports nothing, and is not left. With the lab's own limit, which suspends a gateway in longer slices, `slow_gateway.toml` had 94.5% and 99.4% of its video on time; that was not repeated after the last fix.
+- Vehicles of other gateways can still fill a restarted one first. In the lab's test, six did, and three of its own twelve then returned over 45 s later or not at all.
 - Direct TCP connections stay, so the former gateway keeps their cost, and an idle vehicle probes two gateways: 1,770 MB a month instead of 920. Promise 3 covers an idle connection, and a NAT can rebind one mapping alone, so those probes stay.
 - Status flows still stall in the first seconds of an overload.
 

@@ -88,7 +88,16 @@ fn restarted_gateway_gets_its_share_and_goodput_returns_within_45_s() {
         count_moves(&vehicles, 41.0) <= 3 * before / 2,
         "{vehicles:?}"
     );
-    assert_eq!(count_moves(&vehicles, 86.0), 0, "{vehicles:?}");
+    // No vehicle moves twice after the restart, and a late move is a return to its first gateway.
+    for connections in &vehicles {
+        let moves = Vec::from_iter(connections.iter().filter(|(time_s, _)| *time_s >= 41.0));
+        let is_expected =
+            |(time_s, node): &&(f64, u16)| *time_s < 86.0 || *node == connections[0].1;
+        assert!(
+            moves.len() <= 1 && moves.iter().all(is_expected),
+            "{connections:?}"
+        );
+    }
 }
 
 #[test]

@@ -24,6 +24,8 @@ pub(super) struct BulkLimit {
     end_time: Instant,
     /// Whether the gateway's own feed queue was delayed at the latest report.
     is_feed_queue_delayed: bool,
+    /// When the latest report of a severe queue expires, even if one without a queue has followed.
+    severe_report_end: Instant,
     /// Until when data last waited for `pacer`.
     wait_end: Instant,
     pacer: RateLimit<BURST_MS>,
@@ -42,6 +44,14 @@ impl Link {
         let rate = rate * connection_count.clamp(1, MAX_CONNECTION_COUNT) as u64;
         self.bulk_limit.rate = rate.max(self.congestion.rate() / MIN_SHARE_DIVISOR + 1);
         self.bulk_limit.end_time = now + REPORT_LIFETIME;
+        if self.overload.is_severe(now) {
+            self.bulk_limit.severe_report_end = self.bulk_limit.end_time;
+        }
+    }
+
+    /// A severe queue that comes and goes lowers the link's own rate, so the limit need not bind in between.
+    fn has_recent_queue(&self, now: Instant) -> bool {
+        !self.overload.get_queue_delay(now).is_zero() || now < self.bulk_limit.severe_report_end
     }
 
     /// Whether the gateway reads `realtime` packets late. Their copies on a second link then pass the same
@@ -94,7 +104,7 @@ impl Link {
     pub(crate) fn is_throttled(&self, now: Instant) -> bool {
         let carries_class = |class| self.queue.carries_class(now, class);
         now < self.bulk_limit.wait_end + Duration::from_millis(BURST_MS)
-            || !self.overload.get_queue_delay(now).is_zero()
+            || self.has_recent_queue(now)
                 && [Class::Realtime, Class::Video, Class::Bulk]
                     .into_iter()
                     .any(carries_class)
@@ -105,7 +115,7 @@ impl Link {
     pub(crate) fn compute_throttle(&self, now: Instant, rate: u64) -> f32 {
         if !self.overload.has_report_beyond(now) {
             0.0
-        } else if self.overload.get_queue_delay(now).is_zero() {
+        } else if !self.has_recent_queue(now) {
             rate.saturating_sub(self.bulk_limit.rate) as f32 / rate.max(1) as f32
         } else {
             1.0

@@ -18,6 +18,7 @@ const CLIENT_COUNT: usize = 12;
 struct Cluster {
     vehicle: Vehicle,
     overloaded_nodes: Vec<usize>,
+    queue_delay: Duration,
     /// The vehicle sends a datagram of this class every 50 ms.
     class: Option<Class>,
     /// Each primary with the time at which it was first seen.
@@ -50,6 +51,7 @@ impl Cluster {
         let mut cluster = Self {
             vehicle: Vehicle::new(network),
             overloaded_nodes: Vec::new(),
+            queue_delay: milliseconds(30),
             class: Some(Class::Video),
             primaries: Vec::new(),
         };
@@ -63,7 +65,7 @@ impl Cluster {
         for (index, node) in network.nodes.iter_mut().enumerate() {
             let has_backlog = self.overloaded_nodes.contains(&index);
             let sample = InputSample {
-                delay: milliseconds(30) * u32::from(has_backlog),
+                delay: self.queue_delay * u32::from(has_backlog),
                 drop_count: 0,
                 has_backlog,
             };
@@ -164,6 +166,17 @@ fn vehicle_leaves_although_its_feed_has_claimed_the_standby() {
         }
         assert_eq!(cluster.primaries.last().unwrap().1, expected, "{sites}");
     }
+}
+
+#[test]
+fn vehicle_leaves_a_gateway_that_has_a_long_queue_once_a_second() {
+    let mut cluster = Cluster::start("--", 0);
+    cluster.queue_delay = milliseconds(100);
+    for index in 0..600 {
+        cluster.overloaded_nodes = Vec::from_iter((index % 21 < 4).then_some(0));
+        cluster.run_step();
+    }
+    assert_eq!(cluster.primaries.last().unwrap().1, 1);
 }
 
 #[test]
