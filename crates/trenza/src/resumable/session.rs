@@ -1,5 +1,6 @@
 //! A client's session, and the task that has one ready before a stream needs it.
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock};
@@ -23,6 +24,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// How often a pending request checks whether its connection has stalled.
 const DETOUR_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// How long streams wait for one gateway's answer before the request is also sent through the other.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
 
 /// Tells the accepting end that the sessions of an earlier process are abandoned.
 static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
@@ -152,6 +155,7 @@ pub(super) struct SessionManager {
     /// The connection on which the accepting process was last unreachable.
     pub unreachable: watch::Sender<Option<u64>>,
     config: ClientConfig,
+    connections: watch::Receiver<Connections>,
     latest_grant: Option<Grant>,
 }
 
@@ -172,11 +176,13 @@ impl SessionManager {
             demand: Arc::default(),
             unreachable: watch::Sender::new(None),
             config: config.clone(),
+            connections: watch::channel(Connections::default()).1,
             latest_grant: None,
         }
     }
 
     pub async fn run(mut self, mut connections: watch::Receiver<Connections>) {
+        self.connections = connections.clone();
         let demand = Arc::clone(&self.demand);
         if matches!(*self.state.borrow(), SessionState::Unrequested) {
             demand.notify.notified().await;
@@ -217,8 +223,10 @@ impl SessionManager {
                 }
             };
             tokio::select! {
-                standby = keep_session => *demand.connection.lock() = Some(standby),
+                // An answer to a request that precedes the demand must not satisfy it.
+                biased;
                 () = demand.notify.notified() => {}
+                standby = keep_session => *demand.connection.lock() = Some(standby),
                 true = async { connections.wait_for(is_replaced).await.is_ok() } => {}
             }
         }
@@ -266,20 +274,66 @@ impl SessionManager {
 
     /// Requests a session through `connection`, and returns when the request's pipe has ended.
     async fn hold_session(&mut self, connection: &Connection) -> io::Result<()> {
-        let (mut send, receive) = connection.open_bi().await.map_err(io::Error::other)?;
-        send.set_class(self.config.class);
-        let stream_id = send.id();
-        let mut pipe = Pipe::new(send, receive);
-        self.publish_session(&mut pipe).await?;
-        connection.update(|connection, _| connection.mark_stream_idle(stream_id));
+        let (mut pipe, id, label) = tokio::select! {
+            biased;
+            result = self.request_through(connection) => result?,
+            never = self.hedge_request(connection) => match never {},
+        };
+        self.publish_session(id, label);
         pipe.wait_until_closed().await;
         Ok(())
     }
 
-    /// Publishes the session that `pipe` gets.
-    async fn publish_session(&mut self, pipe: &mut Pipe) -> io::Result<()> {
+    /// Returns the request's pipe, and the session and label of its answer.
+    async fn request_through(
+        &self,
+        connection: &Connection,
+    ) -> io::Result<(Pipe, SessionId, Vec<u8>)> {
+        let (mut send, receive) = connection.open_bi().await.map_err(io::Error::other)?;
+        send.set_class(self.config.class);
+        let stream_id = send.id();
+        let mut pipe = Pipe::new(send, receive);
         let previous = self.latest_grant.as_ref().map(|grant| grant.id);
-        let (id, label) = request_session(pipe, &self.config.session_prefix, previous).await?;
+        let (id, label) = request_session(&mut pipe, &self.config.session_prefix, previous).await?;
+        connection.update(|connection, _| connection.mark_stream_idle(stream_id));
+        Ok((pipe, id, label))
+    }
+
+    /// Confirms the latest session through the other gateway while `connection` has not answered, since an
+    /// overloaded gateway can take seconds without stalling. It never selects another accepting process.
+    async fn hedge_request(&self, connection: &Connection) -> Infallible {
+        let is_pending = |state: &SessionState| matches!(state, SessionState::Pending);
+        let mut state = self.state.subscribe();
+        while let Some(grant) = &self.latest_grant {
+            drop(state.wait_for(is_pending).await);
+            sleep(HEDGE_DELAY).await;
+            let Connections {
+                primary, standby, ..
+            } = self.connections.borrow().clone();
+            let Some(other) = (primary.into_iter().chain(standby))
+                .find(|each| each.gateway() != connection.gateway() && !each.is_stalled())
+            else {
+                continue;
+            };
+            let result = tokio::select! {
+                biased;
+                () = other.draining() => continue,
+                result = self.request_through(&other) => result,
+            };
+            let Some((mut pipe, ..)) = result.ok().filter(|(_, id, _)| *id == grant.id) else {
+                break;
+            };
+            self.state.send_replace(SessionState::Issued(grant.clone()));
+            pipe.wait_until_closed().await;
+            // A gateway's failure says nothing about the session.
+            if other.close_reason().is_none() {
+                self.state.send_replace(SessionState::Pending);
+            }
+        }
+        std::future::pending().await
+    }
+
+    fn publish_session(&mut self, id: SessionId, label: Vec<u8>) {
         let continued = self.latest_grant.take().filter(|grant| grant.id == id);
         let next_number = continued.map(|grant| grant.next_number).unwrap_or_default();
         let grant = self.latest_grant.insert(Grant {
@@ -288,7 +342,6 @@ impl SessionManager {
             next_number,
         });
         self.state.send_replace(SessionState::Issued(grant.clone()));
-        Ok(())
     }
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use trenza::resumable::{
     Accepted, Acceptor, AcceptorConfig, CODE_PEER_GONE, Client, ClientConfig, Expiry,
     MAX_DATAGRAM_LENGTH, Receiver, Rejection, Sender, SessionError, StreamError, StreamKind,
@@ -30,6 +30,8 @@ type Halves = (Sender, Receiver);
 struct Backend {
     servers: [Endpoint; 2],
     acceptor: Arc<Mutex<Acceptor>>,
+    /// The index of a server that acknowledges packets, but accepts no stream.
+    blocked_index: watch::Sender<Option<usize>>,
     streams: mpsc::UnboundedReceiver<Halves>,
     vehicle: Endpoint,
 }
@@ -39,7 +41,9 @@ impl Backend {
         let authority = Authority::generate().unwrap();
         let acceptor = Arc::new(Mutex::new(Acceptor::new(AcceptorConfig::default())));
         let (sender, streams) = mpsc::unbounded_channel();
+        let blocked_index = watch::Sender::new(None);
         let servers = [0, 1].map(|node_id| {
+            let blocked_index = blocked_index.subscribe();
             let server = Endpoint::server(trenza::ServerConfig {
                 node_id,
                 ..build_server_config(&authority)
@@ -53,6 +57,8 @@ impl Backend {
                         connection,
                         Arc::clone(&acceptor),
                         sender.clone(),
+                        node_id as usize,
+                        blocked_index.clone(),
                     ));
                 }
             });
@@ -65,6 +71,7 @@ impl Backend {
         Self {
             servers,
             acceptor,
+            blocked_index,
             streams,
             vehicle: Endpoint::client(config).unwrap(),
         }
@@ -109,8 +116,11 @@ async fn serve_connection(
     connection: Connection,
     acceptor: Arc<Mutex<Acceptor>>,
     streams: mpsc::UnboundedSender<Halves>,
+    server_index: usize,
+    mut blocked_index: watch::Receiver<Option<usize>>,
 ) {
     while let Ok((mut send, mut receive)) = connection.accept_bi().await {
+        drop((blocked_index.wait_for(|index| *index != Some(server_index))).await);
         let acceptor = acceptor.lock().clone();
         let halves = match receive.read_u8().await {
             Ok(MERGED_PREFIX) => match acceptor
@@ -199,6 +209,29 @@ fn a_session_is_replaced_through_the_standby() {
         assert!(!client.has_session());
         backend.open_stream(&client, StreamKind::Bytes).await;
         assert!(standby.stats().stream_bytes > sent_bytes);
+    });
+}
+
+#[test]
+fn a_session_is_confirmed_through_the_standby_while_the_primary_does_not_answer() {
+    run_test(async {
+        let mut backend = Backend::new();
+        let primary = backend.vehicle.connect(Class::Standard).await.unwrap();
+        let mut config = ClientConfig::new(Class::Standard);
+        config.session_prefix = vec![MERGED_PREFIX].into();
+        let (_sender, receiver) = watch::channel(Some(primary.clone()));
+        let client = Client::with_primary(&backend.vehicle, config, receiver);
+        let (first, _first_far) = backend.open_stream(&client, StreamKind::Bytes).await;
+        backend.blocked_index.send_replace(primary.gateway_index());
+        client.replace_session(b"label", &primary);
+        assert!(!client.has_session());
+        let session = client.session().await.unwrap();
+        backend.blocked_index.send_replace(None);
+        let next = session.open_stream(vec![MERGED_PREFIX].into(), StreamKind::Bytes);
+        let next_far = backend.streams.recv().await.unwrap();
+        assert_eq!(next_far.1.id(), next.0.id());
+        assert_eq!(next.0.id().session, first.0.id().session);
+        assert_eq!(next.0.id().number, first.0.id().number + 1);
     });
 }
 
