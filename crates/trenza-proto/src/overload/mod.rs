@@ -81,8 +81,13 @@ impl OverloadController {
         self.queues[queue as usize].record_sample(now, sample);
         self.input_wait = sample.delay;
         if queue == InputQueue::Feed {
-            let delay = self.queues[queue as usize].get_excessive_delay();
-            (self.feed_delay).record_sample(now, delay, self.rebindings.is_storm(now));
+            let (meter, is_storm) = (&self.queues[queue as usize], self.rebindings.is_storm(now));
+            // What a pause leaves behind predicts a long queue. Holding that would hide a later crash for as long.
+            let delay = match is_storm {
+                true => meter.get_excessive_delay(),
+                false => meter.get_lasting_delay(now).min(sample.delay),
+            };
+            self.feed_delay.record_sample(now, delay, is_storm);
         }
         if self.has_enough_clients
             && (sample.drop_count > 0

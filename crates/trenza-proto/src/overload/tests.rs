@@ -275,3 +275,15 @@ fn only_a_delayed_feed_queue_reports_less_than_the_minimum_bulk_rate() {
         assert!(worker.get_upload_rate(0) >= MIN_BULK_RATE);
     }
 }
+
+#[test]
+fn delay_that_is_held_after_a_pause_is_no_longer_than_the_backlog_has_lasted() {
+    const DRAIN_TIME: Duration = Duration::from_millis(40);
+    let mut worker = Worker::start(CLIENT_COUNT);
+    worker.now = worker.now + 2 * DELAY;
+    read_backlog(&mut worker, InputQueue::Feed, 2 * DELAY, 40);
+    assert!(worker.get_reported_delay() > DELAY);
+    (worker.overload).record_input(worker.now, InputQueue::Feed, InputSample::default());
+    let delay = worker.get_reported_delay();
+    assert!((MAX_QUEUE_DELAY..=DRAIN_TIME).contains(&delay), "{delay:?}");
+}
