@@ -52,6 +52,46 @@ Stalls in simulation, one figure for each seed. The system has two stable states
 | That with and without an idle probe that waits for the queue too | The same, one seed | 42; 0 |
 | One challenge instead of two behind a queue | 594 vehicles, 1.19 times | 0, 0, 0, against 37, 32, 0 |
 
+## At full size
+
+32 otherwise idle vCPUs of an AMD EPYC; release 0.5 and this change alternately. `scripts/run_with_cpu_limit.py --pin 1.25` gives whole cores, so the factors vary.
+
+| | Release 0.5 | With this change |
+| --- | --- | --- |
+| Limited: factor | 1.28, 1.25, 1.28 | 1.30, 1.30, 1.20 |
+| Stalls; all runs valid | 1,845, 39,282, 10,958 | 0, 0, 11 |
+| A sample's age at p99.9, ms | 1,004, 3,930, 2,101 | 191, 173, 343 |
+| Goodput from 45 to 48 s | 61, 48, 53% | 92, 95, 89% |
+| Unlimited, built without LTO: stalls | 4,725 and 576, both invalid; 0 | 0, 0, 0, all valid |
+| p99.9 of the valid runs, ms: all feeds; those with two links | 81; 48 | 95 to 96; 43 |
+| Packets received a second | 329,000 to 338,000 | 307,000 to 308,000 |
+
+The two stalls that were printed at 1.20 times are commands to vehicles with one link. After its next probe, such a vehicle's validation passes the queue twice, so a queue of about 250 ms uses up the bound.
+A quota of 1.1 times was tried only at a fifth of the size, on a busy host and with earlier variants: 0 to 1,297 stalls against 163 to 43,985, nearly all in invalid runs.
+
+Through the programs, 80 vehicles on two gateways with a quota of 1.25 times had no stall at a rebinding, with or without the change. That size does not show the storm.
+
+## Cost
+
+- A lone packet's loss on a busy gateway is repaired 15 ms later, which is probably the rise from 81 to 95 ms above.
+- While a delay is held, feeds have no copies, and timeouts are about 100 ms longer.
+- After a rebinding, a sparse vehicle's idle standby learns the address within 4 s instead of 2.
+
+## A held prediction delayed failovers
+
+A simulation of crashes among nine busy gateways that pause for 50 to 200 ms, by a model that worked on failover, found it. The backlog of a pause predicts up to four times its delay, and that
+prediction was held. Vehicles added it to their timeouts, and noticed a crash in the next second that much later. Outside a storm, only the measured wait is now held, up to the backlog's duration.
+
+| Variant | A feed's worst age on two seeds, ms |
+| --- | --- |
+| The prediction is held | 1,580, 1,362 |
+| **The measured wait is held** | 838, 904 |
+| At most 50 ms of it | 899, 941 |
+| Nothing is held for a link with a dense feed | 742, 784; 904 against 858 on a third seed |
+| Nothing is held | 867, 859 |
+
+Nine runs with a packet limit had 17 stalls before that fix and 2 after it. The full-size runs precede it. `delay_that_is_held_after_a_pause_is_no_longer_than_the_backlog_has_lasted` tests it.
+
 ## Rejected
 
 | Variant | Result |
@@ -61,6 +101,7 @@ Stalls in simulation, one figure for each seed. The system has two stable states
 | No probes after a rebinding while a report lasts | 37, 33 and 16 stalls against 37, 32 and 0 |
 | Report at least 150 ms, or twice the delay; a larger allowance for growth; rarer probes of secondary links | Nothing above the noise |
 | Any packet in flight postpones the idle probe | A link whose acknowledgments take another link was never measured. Only a lone packet to a busy gateway counts |
+| Fewer probes during any report, not only one of the feed queue | Behind a queue of seconds in front of the host, up to 491 stalls after the first rebinding, against up to 46 |
 | Never repeat a challenge's acknowledgment | A padded challenge is lost on an undersized link: 3.03 s against a bound of 2.95 |
 
 ## Wrong guesses
