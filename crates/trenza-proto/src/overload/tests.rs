@@ -271,8 +271,9 @@ fn only_a_delayed_feed_queue_reports_less_than_the_minimum_bulk_rate() {
         (worker.overload).record_input(worker.now, queue, InputSample::default());
         assert_eq!(worker.get_upload_rate(0) < MIN_BULK_RATE, expected);
         assert_eq!(worker.get_reported_delay() >= DELAY, expected);
-        worker.now = worker.now + Duration::from_secs(3);
-        assert!(worker.get_upload_rate(0) >= MIN_BULK_RATE);
+        worker.now = worker.now + Duration::from_secs(3) * u32::from(expected);
+        (worker.overload).record_input(worker.now, queue, InputSample::default());
+        assert_eq!(worker.get_upload_rate(0), MIN_BULK_RATE);
     }
 }
 
