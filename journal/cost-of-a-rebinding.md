@@ -80,7 +80,7 @@ Through the programs, 80 vehicles on two gateways with a quota of 1.25 times had
 ## A held prediction delayed failovers
 
 A simulation of crashes among nine busy gateways that pause for 50 to 200 ms, by a model that worked on failover, found it. The backlog of a pause predicts up to four times its delay, and that
-prediction was held. Vehicles added it to their timeouts, and noticed a crash in the next second that much later. Outside a storm, only the measured wait is now held, up to the backlog's duration.
+prediction was held. Vehicles added it to their timeouts, and noticed a crash in the next second that much later. After a jump of the wait, and outside a storm, only the measured wait is now held, up to the backlog's duration.
 
 | Variant | A feed's worst age on two seeds, ms |
 | --- | --- |
@@ -90,7 +90,7 @@ prediction was held. Vehicles added it to their timeouts, and noticed a crash in
 | Nothing is held for a link with a dense feed | 742, 784; 904 against 858 on a third seed |
 | Nothing is held | 867, 859 |
 
-Nine runs with a packet limit had 17 stalls before that fix and 2 after it. The full-size runs precede it. `delay_that_is_held_after_a_pause_is_no_longer_than_the_backlog_has_lasted` tests it.
+Never holding the prediction outside a storm gave the same ages, but let another seed of the 92% busy nodes collapse. The full-size runs precede this fix. `delay_that_is_held_after_a_pause_is_no_longer_than_the_backlog_has_lasted` tests it.
 
 ## Rejected
 
@@ -109,6 +109,12 @@ Nine runs with a packet limit had 17 stalls before that fix and 2 after it. The 
 - **The storm's own work is the cause.** Removing two fifths of it left the collapse as it was.
 - **A packet limit is enough to see it.** It charges nothing for what a node sends, which is two thirds of a rebinding's packets.
 - **A longer hold is always safer.** With 3 s and no allowance after it, the fleet's simultaneous return to copies gave 1,579 stalls where 1 s gave none.
+
+## Left
+
+Nodes that feeds alone keep 92% busy still have two stable states: six seeds had 0, 0, 0, 39, 215 and 2,164 stalls. The first queue meets vehicles that have had no report, and each sends several packets.
+`known_issue_feeds_shed_their_copies_in_time_on_a_rare_seed` shows it. The model's nodes, which pay for each packet sent too, still collapsed in a storm at 1.25 times with most variants; the final one was not run in it.
+A distributed stream's standby node knows nothing of its worker's queue, and its requests were about a third of the extra packets there.
 
 ## Tests
 

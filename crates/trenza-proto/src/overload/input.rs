@@ -56,12 +56,19 @@ pub(super) struct QueueMeter {
     reference_arrival_time: Instant,
     /// The arrival rate divided by the service rate, up to the reference datagram.
     load_factor: f32,
+    /// The wait of the latest datagram, excessive or not.
+    wait: Duration,
+    /// Whether that wait has jumped during the present backlog, as it does after a pause of the process.
+    follows_pause: bool,
     round: QueueRound,
 }
 
 impl QueueMeter {
     pub(super) fn record_sample(&mut self, now: Instant, sample: InputSample) {
         self.backlog_start = (sample.has_backlog).then(|| self.backlog_start.unwrap_or(now));
+        let has_jumped =
+            sample.delay > std::mem::replace(&mut self.wait, sample.delay) + MAX_QUEUE_DELAY;
+        self.follows_pause = sample.has_backlog && (self.follows_pause || has_jumped);
         self.delay = match self.backlog_start {
             // Timestamps come from the wall clock, so a step of that clock must not count as a delay.
             Some(start) if now - start > MAX_QUEUE_DELAY => sample.delay.min(now - self.drain_time),
@@ -101,6 +108,10 @@ impl QueueMeter {
     pub(super) fn get_lasting_delay(&self, now: Instant) -> Duration {
         let duration = now - self.backlog_start.unwrap_or(now);
         self.get_excessive_delay().min(duration)
+    }
+
+    pub(super) fn follows_pause(&self) -> bool {
+        self.follows_pause
     }
 
     pub(super) fn finish_round(&mut self) -> QueueRound {

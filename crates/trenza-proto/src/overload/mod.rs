@@ -83,7 +83,7 @@ impl OverloadController {
         if queue == InputQueue::Feed {
             let (meter, is_storm) = (&self.queues[queue as usize], self.rebindings.is_storm(now));
             // What a pause leaves behind predicts a long queue. Holding that would hide a later crash for as long.
-            let delay = match is_storm {
+            let delay = match is_storm || !meter.follows_pause() {
                 true => meter.get_excessive_delay(),
                 false => meter.get_lasting_delay(now).min(sample.delay),
             };
