@@ -15,7 +15,7 @@ ENTRIES = [
     create_check("backlogs.check_video_beside_stopped_reader", "stream state counts as buffered bytes"),
     create_check("backlogs.check_transfer_beside_stopped_reader", "a vehicle's class has one window budget"),
     create_regression("standby.check_new_connections_after_loss_of_connector"),
-    create_check("standby.check_standby_site_on_backup_links", "the standby moves only over a regular link"),
+    create_regression("standby.check_standby_site_on_backup_links"),
     create_check("idle_usage.check_idle_usage_with_link_costs", "dormancy needs the default link policy"),
     create_check("idle_usage.check_idle_usage_with_dead_gateway", "the vehicle keeps contacting the dead gateway"),
 ]

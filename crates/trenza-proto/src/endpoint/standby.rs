@@ -20,7 +20,7 @@ pub(super) const STANDBY_DIAL_DURATION: Duration = Duration::from_secs(3);
 const REDIAL_DIVISOR: u32 = 16;
 const REDIAL_DELAY: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(60);
 /// The delay is this many times longer if the Initial packets would use a backup link.
-const BACKUP_REDIAL_FACTOR: u32 = 16;
+pub(super) const BACKUP_REDIAL_FACTOR: u32 = 16;
 /// A standby connection that has lasted this long resets the delay.
 const STABLE_DURATION: Duration = Duration::from_secs(3);
 /// The least age of a standby connection that is replaced. It grows with the time for which the application

@@ -13,6 +13,7 @@ use super::DIAL_DURATION;
 use crate::Instant;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
+use crate::endpoint::standby::BACKUP_REDIAL_FACTOR;
 use crate::link::PeerId;
 
 /// The delay after a handshake that has found the same site, for each such handshake so far. The first few
@@ -67,8 +68,12 @@ impl Client {
         if now < period.next_dial_time {
             return period.next_dial_time;
         }
-        // The handshakes would use a backup link, or compete with the search for a gateway that serves a stream.
-        if !core.has_regular_link(primary) || self.standby.is_demanded(now) {
+        // The handshakes would dominate the usage of a backup link without a feed, or compete with the search for a
+        // gateway that serves a stream.
+        let uses_backup = !core.has_regular_link(primary);
+        let has_feed = (core.context.links.list_peer_links(primary))
+            .any(|link| link.is_working() && link.queue.carries_realtime(now));
+        if uses_backup && !has_feed || self.standby.is_demanded(now) {
             return now + *RETRY_DELAY.start();
         }
         let gateways = self.directory.list_outside_site(now, primary);
@@ -80,7 +85,8 @@ impl Client {
             }
         }
         let delay = ((now - period.start_time) / RETRY_DIVISOR)
-            .clamp(*RETRY_DELAY.start(), *RETRY_DELAY.end());
+            .clamp(*RETRY_DELAY.start(), *RETRY_DELAY.end())
+            * if uses_backup { BACKUP_REDIAL_FACTOR } else { 1 };
         // A site that returns must not get the handshakes of all clients at once.
         let next_time = now + DIAL_DURATION + core.context.rng.random_range(delay / 2..delay);
         period.next_dial_time = next_time;
