@@ -187,6 +187,12 @@ impl Pipes<Pipe> for EndpointPipes<'_> {
         }
     }
 
+    fn is_route_closed(&mut self, route: RouteId) -> bool {
+        let entry = self.connections.iter().find(|each| each.route == route);
+        (entry.and_then(|entry| self.endpoint.connection(self.now, entry.handle)))
+            .is_none_or(|connection| connection.close_reason().is_some())
+    }
+
     fn open(&mut self, route: RouteId) -> Option<Pipe> {
         let entry = self
             .connections
