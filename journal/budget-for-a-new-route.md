@@ -11,7 +11,7 @@ Simulations of 300 vehicles on the same links, and 100 agent processes, showed t
 | The two gateways that were dialled died too. Blind dials then took 400 ms for each dead one | 1.0 s |
 | One sweep in 400 ms. A probe timeout is about 50 ms, so a lost acknowledgment before the crash had often used it up | 0.53 to 0.76 s |
 | A fixed 100 ms between the reply and the dial | Part of every case |
-| Any report of a queue cancelled the early search, and a severe one the sweep. The first request then left 800 ms after the last link's failure | By reading. Saturated hosts report often, so this is the likely cause at full size |
+| Any report of a queue cancelled the early search, and a severe one the sweep. The first request then left 800 ms after the last link's failure | 1.5 to 1.9 s on gateways that stall and report, as saturated hosts do |
 
 Each condition saved packets, and nothing bounded their sum. The sockets ignore ICMP, so a refusal takes as long as a silent drop.
 
@@ -44,6 +44,44 @@ Worst age of a monitor sample in ms, on three seeds in virtual time. 300 vehicle
 
 A fleet's outage of 20 s costs 1% more bytes and as many dials. When half of the gateways pause, vehicles dial 230 times instead of 148, because they replace paused standbys.
 
+On the programs, `many_gateways_crash.toml` on eight cores of a shared machine, alternately with release 0.5. Every run was invalid, because the generator lagged by 24 to 29 ms at p99.9, and by 268 ms in the last of 0.5.
+
+| Worst age, ms | Release 0.5 | After, a development build |
+| --- | --- | --- |
+| A third crash | 423, 494, 638 | 296, 299, 319 |
+| Half crash | 684, 453, 924 | 342, 358, 318 |
+
+## Gateways that report a queue
+
+A living standby that had reported a queue in the last 5 s got no hedge, so the loss of one gateway took longer than that of two. Four of 12 gateways crash at their packet limit, under video and uploads:
+
+| A feed with ten unacknowledged writes and 200 ms of silence | Seeds with an age above 400 ms | Worst |
+| --- | --- | --- |
+| Waits for the route table | 6 of 12 | 720 |
+| Asks the standby, unless the primary has reported a queue | 3 of 6 | 660 |
+| Asks it, unless its latest report shows a queue (chosen, and the RTT must confirm that queue) | 3 of 12 | 606 |
+| Always asks it | 0 of 6 | 299 |
+
+The last changed nothing in five overloads of 120 dense feeds. It was not chosen because it also hedges a pause of 500 ms onto an overloaded standby, which `an_overloaded_standby_gets_a_hedge_only_for_a_failed_gateway` forbids.
+
+Nine gateways at a packet limit each pause for 50 to 200 ms every 0.3 to 2.5 s, under 200 feeds:
+
+| Worst age, ms | Three crash | Two pause for 1.5 s |
+| --- | --- | --- |
+| Before | 1,663, 1,870, 1,593 | 1,514, 1,512, 1,517 |
+| The rounds and that hedge | 783, 736, 780 | 737, 464, 719 |
+| Also [held reports](cost-of-a-rebinding.md) (as committed) | 736, 1,303, 903 | 639, 759, 786 |
+| Also no delay of a dense feed's first round for a reported queue (not kept) | 737, 803, 580 | 1,272, 450, 509 |
+| Also at most 100 ms of a report in a dense feed's probe timeout (not kept) | 736, 539, 809 | 394, 495, 474 |
+
+In the two slowest traces of the fourth row, the dead gateway's first probe timeout came after 0.56 and 0.96 s. It had paused for 100 ms shortly before, and a vehicle added its report in full to each timeout.
+With the limit, the crashes' p99.9 over 7 s was about 315 ms, against 363 to 606 without it and about 1,400 before. But a sparse feed beside 74 other connections counts as dense too,
+and `packet_rate_returns_to_its_earlier_level_after_an_outage` failed in that build. The report itself has to be shorter.
+
+Without that delay of the first round, one seed of `overload_ends_behind_an_upstream_queue_of_seconds` had 12 stalls after its overload should have ended.
+
+The target of 400 ms is missed there. In the two slowest traces of the last row, the other gateway was alive but had stalled itself, so it got no hedge, and the route table waited its 500 ms beside a reported queue.
+
 ## The overload that pulls the other way
 
 A NAT reboots under 594 sparse feeds, on three gateways that they keep 80% busy. Dials after the reboot and stalls past the bound, on six seeds:
@@ -59,6 +97,7 @@ A NAT reboots under 594 sparse feeds, on three gateways that they keep 80% busy.
 
 Closer to the limit, at 1,360 packets a second instead of 1,540, twelve seeds had 154 stalls on average before, and 191 with the delayed replies: the requests themselves were the load.
 Rounds now start with an interval as long as the silence so far, and a connected gateway is asked only 400 ms after its failure. That gave 100. Single seeds range from 0 to 500.
+Asking a connected gateway only after 2 s, unless another has answered, was not kept: three tests on fixed seeds failed with it, and were not traced.
 
 ## Wrong guesses
 
@@ -72,3 +111,4 @@ Rounds now start with an interval as long as the silence so far, and a connected
 
 - A sparse feed notices the fault only with its next sample, and waits three probe timeouts. At four samples a second, its worst age is about 400 ms.
 - A gateway that dies just after its handshake costs a second failover, about 200 ms more.
+- A primary whose uplink is cut keeps sending, which delays the dial by a probe timeout: 200 ms at an RTT of 175 ms. Counting only the standby's packets made `two_gateways_cut_off_on_a_slow_link` fail at 1.22 times its bound instead of passing at 0.94. That was not traced, and not kept.

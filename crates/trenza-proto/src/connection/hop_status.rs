@@ -1,5 +1,7 @@
 //! What a resumable stream needs to know about the connection of one attachment.
 
+use std::time::Duration;
+
 use super::ConnectionRef;
 use crate::link::{Link, LinkHealth};
 use crate::resumable::HopStatus;
@@ -8,6 +10,8 @@ use crate::{Instant, StreamId};
 
 /// Above this rate, one exchange in ten needs two repairs or more.
 const HEAVY_LOSS_RATE: f32 = 0.15;
+/// A report outlasts a short stall of its gateway. An RTT with less queue than this shows that the stall has ended.
+const MIN_CONFIRMED_QUEUE: Duration = Duration::from_millis(40);
 
 impl ConnectionRef<'_> {
     /// Client: whether no regular link to the gateway works, while another gateway answers. The gateway has
@@ -75,6 +79,8 @@ impl ConnectionRef<'_> {
             is_other_overloaded: (links.iter()).any(|(_, other)| {
                 other.peer() != link.peer() && other.overload.was_recently_severe(now)
             }),
+            has_long_queue: latest_link.overload.is_severe(now)
+                && latest_link.rtt.latest() > latest_link.rtt.min() + MIN_CONFIRMED_QUEUE,
             has_heavy_loss: link.congestion.loss_rate() > HEAVY_LOSS_RATE,
             is_metered: self.realtime_status().uses_backup,
         })

@@ -53,6 +53,8 @@ pub struct HopStatus {
     pub is_overloaded: bool,
     /// The same for any other server of the endpoint.
     pub is_other_overloaded: bool,
+    /// Whether the latest report of the pipe's server and the latest RTT both show that queue.
+    pub has_long_queue: bool,
     /// Whether `realtime` data uses a backup link, which may be billed by volume.
     pub is_metered: bool,
     /// Whether no regular link that permits the pipe's class works.

@@ -298,6 +298,24 @@ fn an_overloaded_standby_gets_a_hedge_only_for_a_failed_gateway() {
 }
 
 #[test]
+fn a_standby_whose_queue_has_ended_gets_a_hedge_only_for_a_stalled_feed() {
+    let run_fault = |fault| {
+        let mut testbed = start_feeds(Network::new(0), StreamKind::Bytes, Hedging::Delayed, 200);
+        (
+            testbed.network.is_overloaded,
+            testbed.network.has_queue_ended,
+        ) = (true, true);
+        testbed.apply_fault(fault);
+        testbed.run_for(60 * SECOND);
+        let hedged_bytes = testbed.client_counters.stats().hedged_bytes;
+        (hedged_bytes, testbed.stores[ACCEPTOR].worst_age)
+    };
+    assert_eq!(run_fault(Fault::Pause(0, Duration::from_millis(150))).0, 0);
+    let (_, age) = run_fault(CRASH);
+    assert!(age < Duration::from_millis(300), "{age:?}");
+}
+
+#[test]
 fn a_stream_that_only_receives_leaves_a_crashed_gateway_in_any_phase() {
     for (interval_ms, phase_ms) in [100, 200, 240].into_iter().flat_map(|interval_ms| {
         (0..1000)

@@ -64,6 +64,8 @@ pub struct Network {
     pub is_metered: bool,
     /// Whether every gateway reports a long input queue.
     pub is_overloaded: bool,
+    /// The reports of that overload have expired, or the latest shows a short queue.
+    pub has_queue_ended: bool,
     /// What the hops report above their minimum RTT.
     pub queue_delay: Duration,
     /// Whether the gateways refuse every pipe, because they cannot reach the acceptor.
@@ -102,6 +104,7 @@ impl Network {
             splits_calls: false,
             is_metered: false,
             is_overloaded: false,
+            has_queue_ended: false,
             queue_delay: Duration::ZERO,
             is_acceptor_unreachable: false,
             refusals: Default::default(),
@@ -317,6 +320,7 @@ impl Pipes<PipeId> for End<'_> {
             is_suspected: silence > SUSPICION_DELAY && is_stopped,
             is_overloaded: network.is_overloaded,
             is_other_overloaded: network.is_overloaded,
+            has_long_queue: network.is_overloaded && !network.has_queue_ended,
             is_metered: network.is_metered,
         })
     }

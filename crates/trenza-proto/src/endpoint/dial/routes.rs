@@ -28,15 +28,16 @@ enum Stage {
 const MAX_EAGER_ATTEMPT_COUNT: usize = 4;
 
 impl Dial {
-    /// Whether a reply to `request` after `rtt` shows that the dial's attempts should have come further.
-    fn needs_competitor(&self, core: &Core, request: EchoRequest, rtt: Duration) -> bool {
+    /// Whether a reply to `request` shows that the dial's attempts should have come further.
+    fn needs_competitor(&self, core: &Core, request: EchoRequest) -> bool {
         let (now, mut attempts) = (core.context.now, self.attempts.iter());
         match self.purpose {
-            Purpose::Search if self.attempts.len() < MAX_EAGER_ATTEMPT_COUNT => {
-                attempts.all(|attempt| {
-                    (attempt.find_last_progress(core)).is_none_or(|time| now - time > 2 * rtt)
-                })
-            }
+            Purpose::Search if self.attempts.len() < MAX_EAGER_ATTEMPT_COUNT => attempts
+                .filter_map(|attempt| core.connections.get(attempt.handle)?.handshake())
+                .all(|handshake| {
+                    (handshake.last_progress())
+                        .is_none_or(|time| now - time > 2 * handshake.rtt().smoothed())
+                }),
             // Its first gateway is preferred, and has had less time than the one that has replied.
             Purpose::Standby if attempts.all(|attempt| attempt.start_time > request.time) => false,
             _ => self.get_progress_deadline(core) <= now,
@@ -147,7 +148,7 @@ impl Client {
                 dial.purpose,
                 Purpose::Application | Purpose::Search | Purpose::Standby | Purpose::Placement
             ) && dial.may_try(now, &self.directory, request.gateway)
-                && dial.needs_competitor(core, request, rtt)
+                && dial.needs_competitor(core, request)
                 && !dial.attempts.iter().any(is_retry)
                 && (dial.purpose != Purpose::Application || classes.contains(dial.class))
             {

@@ -248,6 +248,10 @@ impl Client {
                     Some(self.dial_route(core, request.gateway, request.route, rtt));
             }
         }
+        // A request from before the present silence was not compared with the gateways that are connected now.
+        if let (Some(start), None) = (self.search.get_silence_start(), prober.wait_start) {
+            others.retain(|reply| reply.request.time >= start);
+        }
         let dial_times = others
             .iter()
             .map(|reply| self.compute_dial_time(core, *reply));

@@ -93,6 +93,11 @@ impl Probe {
         self.request.is_some()
     }
 
+    /// The writes that the first hop had not acknowledged at its latest query, and those since.
+    pub fn count_pending_writes(&self) -> usize {
+        self.writes.len()
+    }
+
     /// The offset in the pipe at which the unanswered request ends.
     pub fn get_request_offset(&self) -> Option<u64> {
         self.request.map(|request| request.end_offset)
@@ -308,6 +313,7 @@ mod tests {
             is_suspected: false,
             is_overloaded: false,
             is_other_overloaded: false,
+            has_long_queue: false,
             is_metered: false,
             overdue_duration: Duration::ZERO,
             queue_delay: Duration::ZERO,

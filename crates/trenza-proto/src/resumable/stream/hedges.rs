@@ -26,6 +26,8 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_millis(30);
 const WRITES_PER_COMPARISON: u8 = 10;
 const MAX_DEBT: u8 = 3 * WRITES_PER_COMPARISON;
 const LIMITED_DELAY: Duration = Duration::from_millis(500);
+/// How long the primary must be silent before a dense feed asks a standby whose queue has only just ended.
+const MIN_STALL_SILENCE: Duration = Duration::from_millis(200);
 
 /// Indices of attachments.
 #[derive(Clone, Copy, Default)]
@@ -96,16 +98,25 @@ impl<P> Stream<P> {
             self.hedge.stop();
             self.comparison = None;
         }
-        // A feed would gain nothing on a gateway with a queue of its own, and the requests of a fleet would
-        // prolong that queue. The route table still finds a failed primary.
-        let is_overloaded = |each: &Attachment<P>| {
-            (each.epoch == 0 && !each.is_report_only)
-                && (pipes.get_hop_status(&each.pipe)).is_some_and(|hop| hop.is_overloaded)
-        };
         let is_late = self.compute_late_time() <= now
-            && (self.find_winner().is_some() || !self.attachments.iter().any(is_overloaded));
+            && (self.find_winner().is_some() || self.may_ask_standby(pipes));
         self.hedge.update_debt(self.send.end(), is_late);
         is_late.then(|| self.compute_late_time())
+    }
+
+    /// A feed would gain nothing on a gateway with a queue of its own, and the requests of a fleet would prolong that
+    /// queue. The route table still finds a failed primary. A queue that has ended holds back only a feed that still
+    /// gets acknowledgments, or has too few writes to make one request a small share.
+    fn may_ask_standby(&self, pipes: &mut impl Pipes<P>) -> bool {
+        let is_stalled = find_primary(&self.attachments).is_some_and(|index| {
+            let Attachment { probe, pipe, .. } = &self.attachments[index];
+            probe.count_pending_writes() >= WRITES_PER_COMPARISON.into()
+                && (pipes.get_hop_status(pipe)).is_some_and(|hop| hop.silence >= MIN_STALL_SILENCE)
+        });
+        (self.attachments.iter())
+            .filter(|each| each.epoch == 0 && !each.is_report_only)
+            .filter_map(|each| pipes.get_hop_status(&each.pipe))
+            .all(|hop| !hop.is_overloaded || is_stalled && !hop.has_long_queue)
     }
 
     /// When the primary counts as late, or started to.
