@@ -9,4 +9,7 @@
 **Fix.** Each acknowledged part of a message restarts the deadlines of those that have a stream to the same node. A silent node's messages still expire beside a working one's.
 A proof that the stream was unseen takes that time back, so a node that acknowledges and then refuses keeps no message for ever.
 
-**Test.** `messages_in_transit_on_a_slow_link_do_not_expire_after_a_long_outage`.
+A second check found that [the limit on messages in transit](messages-begun-late-in-a-drain.md) had undone this: after an outage of 296 s, five of six long messages expired in the queue while the first was arriving.
+A queued message now lasts for 20 s after its route's latest acknowledgment, unless that route has refused one.
+
+**Tests.** `messages_in_transit_on_a_slow_link_do_not_expire_after_a_long_outage`, `queued_messages_on_a_slow_link_do_not_expire_after_a_long_outage`.

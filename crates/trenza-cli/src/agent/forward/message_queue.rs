@@ -12,7 +12,7 @@ use trenza_forward::relay::tcp::{CopyBudget, MAX_MESSAGE_LENGTH};
 use trenza_linux::allocator::PurgeGuard;
 
 use super::held_count::HeldCount;
-use super::schedule::{Schedule, Turn};
+use super::schedule::{MAX_PROGRESS_GAP, Schedule, Turn};
 
 /// What a forward reads to find the FINs behind its remote clients' backlogs.
 const MAX_READ_AHEAD_LENGTH: usize = MAX_MESSAGE_LENGTH as usize + (8 << 20);
@@ -188,6 +188,13 @@ impl QueueEntry {
     pub fn get_route_progress_time(&self) -> Option<Instant> {
         let times = self.queue.progress_times.lock().unwrap();
         times.get(&self.route.load(Relaxed)).copied()
+    }
+
+    /// A queued message does not expire before this time, since its route is taking the bytes of earlier ones.
+    pub fn get_earliest_expiry(&self) -> Option<Instant> {
+        let route = (self.queue.schedule.lock().unwrap()).get_awaited_route(self.index)?;
+        let times = self.queue.progress_times.lock().unwrap();
+        Some(*times.get(&route)? + MAX_PROGRESS_GAP)
     }
 
     pub fn handle_confirmation(&self) {

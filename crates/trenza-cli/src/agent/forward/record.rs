@@ -200,6 +200,7 @@ impl<'a> Record<'a> {
             }
             let time =
                 self.update_deadline(|each| each.get_time()) + self.entry.measure_queue_delay();
+            let time = time.max(self.entry.get_earliest_expiry().unwrap_or(time));
             if Instant::now() >= time {
                 return anyhow!("no service has taken its bytes within {MESSAGE_TIMEOUT:?}");
             }

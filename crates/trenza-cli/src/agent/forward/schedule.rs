@@ -28,7 +28,7 @@ const BACKLOG_DELAY: Duration = Duration::from_millis(250);
 /// A chain of tickets ends this long after its last delivery.
 const CHAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// One sign of progress covers at most this much of the time before it.
-const MAX_PROGRESS_GAP: Duration = Duration::from_secs(20);
+pub const MAX_PROGRESS_GAP: Duration = Duration::from_secs(20);
 /// Behind a backlog, a new connection has this long to turn out to be an open client, which gets no ticket.
 const CLASSIFICATION_DELAY: Duration = Duration::from_millis(100);
 
@@ -193,6 +193,11 @@ impl<W> Schedule<W> {
                 .map_or(MAX_PROGRESS_GAP, |time| now - time);
             *duration += gap.min(MAX_PROGRESS_GAP);
         }
+    }
+
+    /// The route for which the message `index` waits, unless that has refused one.
+    pub fn get_awaited_route(&self, index: u64) -> Option<u64> {
+        (self.retry.is_none() && self.messages.contains_key(&index)).then_some(self.route)
     }
 
     /// For how long the message `index` has waited behind others that the service was taking.

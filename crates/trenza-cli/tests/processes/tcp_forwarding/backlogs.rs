@@ -345,11 +345,7 @@ fn messages_that_exceed_the_largest_receive_buffer_outlast_a_long_wait() {
     });
 }
 
-/// The link needs over a minute for them, and each stream's own ping waits behind the others.
-#[test]
-#[ignore = "takes 380 s"]
-fn messages_in_transit_on_a_slow_link_do_not_expire_after_a_long_outage() {
-    const MESSAGE_COUNT: usize = 20;
+fn check_backlog_after_outage(outage_s: u64, rate: u64, message_count: usize, length: usize) {
     let mut testbed = Testbed::new(TestbedConfig {
         program: PROGRAM.into(),
         gateway_count: 1,
@@ -357,24 +353,38 @@ fn messages_in_transit_on_a_slow_link_do_not_expire_after_a_long_outage() {
         links: vec![LinkSpec {
             name: "cellular",
             backup: false,
-            config: LinkConfig::new(256_000, 1_000_000, Duration::from_millis(100)),
+            config: LinkConfig::new(rate, 1_000_000, Duration::from_millis(100)),
         }],
         seed: 1,
     })
     .unwrap();
     testbed.add_connectors(1).unwrap();
     testbed.start().unwrap();
-    let (_open, message) = (start_outage(&mut testbed), generate_bytes(100_000));
-    (0..MESSAGE_COUNT).for_each(|_| send_message(&testbed, &message));
-    sleep(Duration::from_secs(285));
+    let (_open, message) = (start_outage(&mut testbed), generate_bytes(length));
+    (0..message_count).for_each(|_| send_message(&testbed, &message));
+    sleep(Duration::from_secs(outage_s));
     set_outages(&mut testbed, &[0], &[]);
     std::thread::scope(|scope| {
-        for _ in 0..MESSAGE_COUNT {
+        for _ in 0..message_count {
             let (server, message) = (testbed.accept(Service::Records).unwrap(), &message);
             (server.set_read_timeout(Some(Duration::from_secs(300)))).unwrap();
             scope.spawn(move || assert!(read_to_end(&server) == *message));
         }
     });
+}
+
+/// The link needs over a minute for them, and each stream's own ping waits behind the others.
+#[test]
+#[ignore = "takes 380 s"]
+fn messages_in_transit_on_a_slow_link_do_not_expire_after_a_long_outage() {
+    check_backlog_after_outage(285, 256_000, 20, 100_000);
+}
+
+/// The first one is still in transit at the deadline of the others, which have not begun.
+#[test]
+#[ignore = "takes 370 s"]
+fn queued_messages_on_a_slow_link_do_not_expire_after_a_long_outage() {
+    check_backlog_after_outage(298, 160_000, 3, 400_000);
 }
 
 /// One message has a stream when the outage begins, and the other waits for one.
