@@ -20,6 +20,10 @@ const ELEVATION_SHARE: f32 = 0.3;
 const MAX_MARGIN: f32 = 0.025;
 /// The same bound while other flows share the queue. It is within a video frame's usual deadline.
 const MAX_YIELD_MARGIN: f32 = 0.3;
+/// A baseline that is this far above the minimum may be the flight of a detour, which became a queue at its end.
+const MIN_HIDDEN_QUEUE: f32 = 0.1;
+/// A drain has found such a queue if the baseline falls by this share of the margin.
+const HIDDEN_QUEUE_FALL: f32 = 1.0 / 3.0;
 /// After this many seconds plus the longest and the latest RTT, no queue of this sender's can be left.
 const TIMEOUT: f32 = 0.2;
 
@@ -32,6 +36,8 @@ pub struct Drain {
     /// The longest RTT since `start`.
     peak_rtt: f32,
     latest_rtt: f32,
+    /// The baseline after the latest measurement.
+    baseline_rtt: f32,
 }
 
 impl Default for Drain {
@@ -42,6 +48,7 @@ impl Default for Drain {
             margin: MARGIN.0,
             peak_rtt: 0.0,
             latest_rtt: 0.0,
+            baseline_rtt: 0.0,
         }
     }
 }
@@ -105,7 +112,17 @@ impl Drain {
     ) {
         let elevation = baseline.compute_elevation(baseline.delay(), rate);
         let mut margin = MARGIN.compute(baseline.noise()) + ELEVATION_SHARE * elevation;
+        let fall = std::mem::replace(&mut self.baseline_rtt, baseline.rtt()) - baseline.rtt();
+        let has_hidden_queue = elevation > MIN_HIDDEN_QUEUE
+            && fall > HIDDEN_QUEUE_FALL * self.margin
+            && !is_yielding
+            && !baseline.is_erratic();
         match finding {
+            // At one `MAX_MARGIN` in each period, that queue would last for many seconds.
+            BaselineChange::Lowered if has_hidden_queue => {
+                self.margin = elevation.min(MAX_YIELD_MARGIN);
+                return self.restart(now);
+            }
             BaselineChange::Unchanged | BaselineChange::Raised | BaselineChange::Erratic => {
                 self.postpone(now, baseline)
             }
