@@ -73,7 +73,18 @@ Every run was valid, and verified every byte. This build still had pauses of 3 m
 
 That is 0.88 times by the medians, and 0.84 for the connector. The fixes between release 0.5 and these changes cost 0.93, 1.03 and 1.13 times in three simultaneous pairs on the shared machine, which is within its noise.
 
+The kept changes, with the release's others until commit f44f79c7, in the same way. `node_faults` ran whole, with `--programs --scale 0.22 --node-count 4`. Every run was valid and passed its checks.
+
+| | Gateways' cores | Their MiB | Connectors' cores | Monitor age p50; p99.9; worst, ms |
+| --- | --- | --- | --- | --- |
+| `cost`, release 0.5 | 1.67, 1.69, 1.66 | 326, 336, 328 | 0.47, 0.48, 0.45 | 22.5; 40.8, 41.1, 40.8; 101, 87, 90 |
+| `cost`, f44f79c7 | 1.62, 1.40, 1.50 | 338, 345, 351 | 0.41, 0.37, 0.37 | 23.8; 42.3, 42.1, 42.3; 94, 93, 96 |
+| `node_faults`, release 0.5 | 4.62, 4.56, 4.78 | 967, 968, 962 | 1.31, 1.32, 1.34 | 23.9; 62.5, 65.2, 63.0; 222, 313, 227 |
+| `node_faults`, f44f79c7 | 4.18, 4.10, 4.19 | 1,024, 1,029, 1,028 | 1.15, 1.16, 1.18 | 24.2; 65.3, 71.5, 66.6; 208, 207, 205 |
+
+Gateways take **0.90 times** in both. The p99.9 of `node_faults` is 3.6 ms higher by the medians. Which change causes that was not measured; the thread's sleep is a suspect.
+
 ## What stands in the way
 
-After these changes, the worker's system calls take 32% of a gateway's profile, the cipher 9% and the store 13%. The other 46% would have to shrink by a quarter, and none of its functions has over 1.8% of the samples.
+After these changes, the worker's system calls take 32% of a gateway's profile, the cipher 9% and the store 13%. The other 46% would have to shrink by over a quarter, and none of its functions has over 1.8% of the samples.
 Every further change that was tried gained under 2%, and those that gained anything add delay or remove a check.
