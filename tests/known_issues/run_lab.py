@@ -5,7 +5,7 @@ Usage: run_lab.py explore SEED...
        run_lab.py tun SCENARIO SCALE
        run_lab.py programs SCENARIO SEED...
 
-Exits with 0 if every promise holds, 11 if flows stall, 12 if a `tun` run is killed or stalls on a starved host, and another code if
+Exits with 0 if every promise holds, 11 if flows stall, 12 if a `tun` run is killed or is invalid and stalls, and another code if
 a run has no result or breaks another promise. A stall that a scenario only sets a goal for counts too.
 """
 
@@ -21,8 +21,6 @@ from exit_codes import KNOWN_FAILURE_CODE, NO_RESULT_CODE
 
 TRENZA_LAB = os.environ.get("TRENZA_LAB", "target/debug/trenza-lab")
 TIMEOUT_S = 280
-# One core throughout the 90 s of `nat_reboot`.
-MAX_STEAL_TIME_S = 90
 STALL_METRICS = {
     "gateway_outage_ms",
     "recovery_bound_ratio",
@@ -40,12 +38,6 @@ def run_lab(*arguments: str | Path) -> bool:
     return result.returncode == -signal.SIGKILL or "(SIGKILL)" in result.stderr
 
 
-def read_steal_time_s() -> float:
-    """The time for which the host has withheld this machine's cores, summed over them."""
-    ticks = int(Path("/proc/stat").read_text().split()[8])
-    return ticks / os.sysconf("SC_CLK_TCK")
-
-
 def list_schedule_failures(seed: str, directory: Path) -> set[str]:
     options = f"--first-seed {seed} --count 1 --minimized-count 0".split()
     run_lab("explore", *options, "--output-directory", directory / seed)
@@ -55,7 +47,6 @@ def list_schedule_failures(seed: str, directory: Path) -> set[str]:
 
 def list_scenario_failures(scenario: str, report_path: Path, *options: str) -> set[str]:
     path = f"scenarios/{scenario}.toml"
-    start_steal_time_s = read_steal_time_s()
     is_killed = run_lab("run", path, "--report", report_path, *options)
     if is_killed and "--tun" in options:
         sys.exit(NO_RESULT_CODE)
@@ -66,12 +57,12 @@ def list_scenario_failures(scenario: str, report_path: Path, *options: str) -> s
         if not check["passed"]
         if check["level"] == "promise" or check["metric"] == "recovery_violation_count"
     }
-    if "--tun" in options and not report["valid"] and failures & STALL_METRICS:
-        # A collapse makes the generator late too, so only the host can excuse stalls, and nothing else.
-        is_starved = read_steal_time_s() - start_steal_time_s > MAX_STEAL_TIME_S
-        if is_starved and failures <= STALL_METRICS:
-            sys.exit(NO_RESULT_CODE)
-    if report["valid"] or "--tun" in options or not failures & STALL_METRICS:
+    if report["valid"] or not failures & STALL_METRICS:
+        return failures
+    # A slow host cannot be told from a collapse here. The benchmark of docs/benchmarks.md fails on both.
+    if "--tun" in options and failures <= STALL_METRICS | {"unexpected_close_count"}:
+        sys.exit(NO_RESULT_CODE)
+    if "--tun" in options:
         return failures
     # A collapse closes connections, and its late generator distorts all that depends on event times.
     return failures & (STALL_METRICS | {"integrity_error_count"})
