@@ -344,6 +344,8 @@ impl Gateway {
         self.endpoint.start_draining();
         self.node.connections.close();
         let timeout = Duration::from_secs(timeout_s.into());
+        // An idle drain ends before the next sample, and the saved view would lack the latest vehicles.
+        self.node.fleet.sample(&self.endpoint.link_stats());
         let deadline = tokio::time::Instant::now() + timeout;
         self.node.flows.close();
         let flow_timeout = timeout.saturating_sub(STOPPING_DURATION);
