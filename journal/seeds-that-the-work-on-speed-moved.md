@@ -20,3 +20,10 @@ Both changes stay, because they shorten the feed's own stalls, and the agent ope
 `nat_reboot_at_full_size` accepted either result. It now fails if a valid run breaks a promise, and if an invalid one has another failure than stalls and the closes that follow from them.
 An invalid run that only stalls is skipped, since the tests use development builds on any host, and a late generator can be the cause of a collapse as well as its effect.
 A version that excused only the host's steal time was replaced, because a busy or slow host has none. The benchmark with `scripts/run_with_cpu_limit.py` fails on an invalid run too.
+
+## Other changed tests
+
+An independent check, by a model, read these, and found the seeds' tests and the skipped invalid run less strict than they could be, as described above.
+
+- `only_a_delayed_feed_queue_reports_less_than_the_minimum_bulk_rate` expects the feed's report to end within 3 s instead of at once, since that hold is the fix.
+- `restarted_gateway_gets_its_share_and_goodput_returns_within_45_s`, which is new, first forbade any move after 86 s. It now permits a late return to the first gateway, and forbids a second move.

@@ -56,6 +56,30 @@ The connectors took 3.7 cores, 55% in the kernel, and waited for a core for 1.4.
 - **After the outage: busy machines.** The protocol takes 0.23 s in simulation. In the early run, the gateways' main runtime also took three times its usual CPU time, probably to replicate the vehicles' events.
 - **The slowest flows after the crash are uploads.** They wait longer than with 0.5 on the large hosts, and the gateways keep 1 GiB more after the outage. Neither is traced.
 
+## On one machine
+
+`scenarios/programs/main_job.toml --programs --scale 0.125 --workers 1` on 32 otherwise idle vCPUs: 301 vehicles, and release 0.5 alternating with 5df2c1e9. All six runs are valid.
+
+| Measure | Release 0.5 | Release 0.6 |
+| --- | --- | --- |
+| p99.9 age in steady state, ms | 42.6, 42.4, 42.3 | 43.0, 43.0, 42.7 |
+| p99.9 age from 20 to 120 s, through the NAT's reboot, the pause and the crash | 55.8, 47.6, 56.4 | **58.6, 59.0, 60.3** |
+| Worst age at the crash | 389, 511, 509 | 358, 348, 354 |
+| Half of the direct connections deliver again, s | 3.33, 2.97, 2.98 | 2.39, 2.44, 2.39 |
+| The last | 3.79, 3.29, 3.40 | 2.66, 2.73, 2.74 |
+| Half of the feeds are current after the outage, ms | 342, 346, 340 | 245, 251, 250 |
+| 99% | 559, 612, 574 | 450, 497, 440 |
+| The last sample over 250 ms old after the outage, s | 0.59, 0.65, 0.70 | 0.51, **2.66, 2.98** |
+| Stalls past the bound | 0, 2, 1 | 0, 0, 0 |
+| Gateways' cores | 2.69, 2.20, 2.35 | 2.26, 2.21, 2.14 |
+
+**The worst cases are shorter, but the p99.9 through faults is 3 ms higher,** here and in `node_faults` (65.3, 71.5 and 66.6 ms against 62.5, 65.2 and 63.0). The cause is not isolated.
+The candidates are [the workers' longer rounds and sleep](worker-rounds.md), and [the longer timeouts beside a busy gateway](cost-of-a-rebinding.md). Switching off one at a time would show which.
+The late samples 3 s after the outage are not traced either.
+
+Full-size `nat_reboot` on 13f4202d, pinned to 1.31 times its steady CPU time, was valid and had no stall.
+Twelve scenarios of the fleet hold every promise in simulation on 0.5 and 0.6, six of them at a scale of 0.01 to 0.1.
+
 ## Random schedules
 
 `trenza-lab explore --first-seed 1510000000 --count 10000` fails 32 schedules on 13f4202d, and 42 on release 0.5. All 32 are stalls; one of 0.5's is a close in an outage.
