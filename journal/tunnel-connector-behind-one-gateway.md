@@ -2,8 +2,13 @@
 
 **Found by** an independent check of the tunnel, by a model.
 
-**How it shows.** One of two gateways could not reach a connector. Vehicles that then started with it as their primary got no packet from that connector in 120 s, and every `/readyz` answered 200.
+**How it showed.** One of two gateways could not reach a connector. Vehicles that then started with it as their primary got no packet from that connector in 120 s, and every `/readyz` answered 200.
 
-**Cause.** By reading: the session request for the connector's index waits at that gateway (`gateway/connectors.rs`), and the standby is never asked.
+**Cause.** The session request for the connector's index waited at that gateway, and the standby was asked only to confirm a session that existed already.
 
-**Open.** `tunnel_connector_behind_one_gateway` is expected to fail.
+**Fix.** An index [names the same process](tunnel-connectors-with-two-addresses.md) at every gateway, so a request that the primary leaves unanswered for 1 s is also sent through the standby, and either answer counts.
+A refusal by the primary was not built: the vehicle would take it for that gateway's fault, and all vehicles would move whenever one connector is down.
+
+**Cost.** With fewer than four connectors, the requests for the unused indexes now wait at the standby too: up to three idle streams for each vehicle. A connector that neither of the two gateways reaches is still missed.
+
+**Test.** `tunnel_connector_behind_one_gateway`.

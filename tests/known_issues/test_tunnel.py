@@ -12,8 +12,8 @@ ENTRIES = [
     create_check("tunnel.check_tunnel_datagrams_at_upgrade", "the upgrade resets the tunnel's streams"),
     create_check("tunnel.check_tunnel_requests_opened_in_outage", "the queued SYN lengthens TCP's retransmission timeout"),
     create_regression("tunnel.check_tunnel_feed_at_partition_after_crash"),
-    create_check("tunnel.check_tunnel_connector_behind_one_gateway", "the session request waits at the primary"),
-    create_check("tunnel.check_tunnel_connectors_with_two_addresses", "the agent asks for four of eight addresses"),
+    create_regression("tunnel.check_tunnel_connector_behind_one_gateway"),
+    create_regression("tunnel.check_tunnel_connectors_with_two_addresses"),
 ]
 # fmt: on
 

@@ -8,6 +8,7 @@ mod liveness;
 mod monitor;
 mod pipe;
 mod plain_udp;
+mod process_indexes;
 mod reporter;
 mod resolver;
 mod service;
@@ -313,8 +314,8 @@ impl ConnectorServices {
         let mut changes = self.changes.subscribe();
         let mut refusals = vehicle.connector_refusals.subscribe();
         let is_kept = |service: Arc<ConnectorService>| match index {
-            Some(index) => (service.find_connector(&vehicle.name, index))
-                .is_ok_and(|other| Arc::ptr_eq(&other, current)),
+            Some(index) => (service.list_indexed_addresses(&vehicle.name, index).iter())
+                .any(|other| Arc::ptr_eq(other, current)),
             None => service.keeps_session(vehicle, current),
         };
         while self.find_service(name).is_some_and(is_kept) {

@@ -46,6 +46,9 @@ pub struct ClientConfig {
     /// Reset codes, besides 0 and those of this module, after which a session request is repeated.
     /// Any other code is a refusal.
     pub retried_codes: Vec<u64>,
+    /// Whether `session_prefix` names the same accepting process at every gateway. While the primary's gateway
+    /// leaves such a request unanswered, the standby's answer counts too.
+    pub is_peer_fixed: bool,
     /// What the client's streams share.
     pub budget: BudgetLimits,
     /// Whether the route of idle streams is probed twice a second, except on a backup link. That takes
@@ -63,6 +66,7 @@ impl ClientConfig {
             hedging: Hedging::default(),
             session_prefix: Bytes::new(),
             retried_codes: Vec::new(),
+            is_peer_fixed: false,
             budget: BudgetLimits::default(),
             probes_idle_routes: true,
         }

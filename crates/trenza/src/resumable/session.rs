@@ -26,6 +26,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const DETOUR_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// How long streams wait for one gateway's answer before the request is also sent through the other.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
+/// The same for a first request, whose second answer would be another session. It doubles with each refusal.
+const MIN_FIRST_HEDGE_DELAY: Duration = Duration::from_secs(1);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(30);
 
 /// Tells the accepting end that the sessions of an earlier process are abandoned.
 static PROCESS_ID: LazyLock<u64> = LazyLock::new(rand::random);
@@ -156,7 +159,7 @@ pub(super) struct SessionManager {
     pub unreachable: watch::Sender<Option<u64>>,
     config: ClientConfig,
     connections: watch::Receiver<Connections>,
-    latest_grant: Option<Grant>,
+    latest_grant: Mutex<Option<Grant>>,
 }
 
 impl Drop for SessionManager {
@@ -177,7 +180,7 @@ impl SessionManager {
             unreachable: watch::Sender::new(None),
             config: config.clone(),
             connections: watch::channel(Connections::default()).1,
-            latest_grant: None,
+            latest_grant: Mutex::default(),
         }
     }
 
@@ -293,7 +296,7 @@ impl SessionManager {
         send.set_class(self.config.class);
         let stream_id = send.id();
         let mut pipe = Pipe::new(send, receive);
-        let previous = self.latest_grant.as_ref().map(|grant| grant.id);
+        let previous = self.get_latest_id();
         let (id, label) = request_session(&mut pipe, &self.config.session_prefix, previous).await?;
         connection.update(|connection, _| connection.mark_stream_idle(stream_id));
         Ok((pipe, id, label))
@@ -303,10 +306,11 @@ impl SessionManager {
     /// overloaded gateway can take seconds without stalling. It never selects another accepting process.
     async fn hedge_request(&self, connection: &Connection) -> Infallible {
         let is_pending = |state: &SessionState| matches!(state, SessionState::Pending);
-        let mut state = self.state.subscribe();
-        while let Some(grant) = &self.latest_grant {
+        let (mut state, is_peer_fixed) = (self.state.subscribe(), self.config.is_peer_fixed);
+        let mut delay = (self.get_latest_id()).map_or(MIN_FIRST_HEDGE_DELAY, |_| HEDGE_DELAY);
+        while is_peer_fixed || self.get_latest_id().is_some() {
             drop(state.wait_for(is_pending).await);
-            sleep(HEDGE_DELAY).await;
+            sleep(delay).await;
             let Connections {
                 primary, standby, ..
             } = self.connections.borrow().clone();
@@ -320,10 +324,18 @@ impl SessionManager {
                 () = other.draining() => continue,
                 result = self.request_through(&other) => result,
             };
-            let Some((mut pipe, ..)) = result.ok().filter(|(_, id, _)| *id == grant.id) else {
-                break;
+            let mut pipe = match result {
+                Ok((pipe, id, label)) if is_peer_fixed || Some(id) == self.get_latest_id() => {
+                    self.publish_session(id, label);
+                    pipe
+                }
+                _ if is_peer_fixed => {
+                    delay = (2 * delay).clamp(MIN_FIRST_HEDGE_DELAY, MAX_HEDGE_DELAY);
+                    continue;
+                }
+                _ => break,
             };
-            self.state.send_replace(SessionState::Issued(grant.clone()));
+            delay = HEDGE_DELAY;
             pipe.wait_until_closed().await;
             // A gateway's failure says nothing about the session.
             if other.close_reason().is_none() {
@@ -333,10 +345,15 @@ impl SessionManager {
         std::future::pending().await
     }
 
-    fn publish_session(&mut self, id: SessionId, label: Vec<u8>) {
-        let continued = self.latest_grant.take().filter(|grant| grant.id == id);
+    fn get_latest_id(&self) -> Option<SessionId> {
+        self.latest_grant.lock().as_ref().map(|grant| grant.id)
+    }
+
+    fn publish_session(&self, id: SessionId, label: Vec<u8>) {
+        let mut latest_grant = self.latest_grant.lock();
+        let continued = latest_grant.take().filter(|grant| grant.id == id);
         let next_number = continued.map(|grant| grant.next_number).unwrap_or_default();
-        let grant = self.latest_grant.insert(Grant {
+        let grant = latest_grant.insert(Grant {
             id,
             label: label.into(),
             next_number,

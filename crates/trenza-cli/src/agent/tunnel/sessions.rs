@@ -220,6 +220,7 @@ fn create_client(dialer: &Arc<Dialer>, class: ClassName, index: Index) -> Result
         index,
     };
     config.session_prefix = encode_message(&request)?.into();
+    config.is_peer_fixed = index.is_some();
     // The gateways report a silent connector.
     config.probes_idle_routes = false;
     // The connector's credentials can change while the connection to the gateway lasts.

@@ -90,10 +90,13 @@ impl Connector {
         })
     }
 
-    pub fn is_running(&self, instance: InstanceId) -> bool {
-        self.inspect_state(|state| {
-            state.announcement.is_some() && state.latest_instance == Some(instance)
-        })
+    /// The process to which the gateway is connected at this address.
+    pub fn find_running_instance(&self) -> Option<InstanceId> {
+        self.inspect_state(|state| state.announcement.as_ref().and(state.latest_instance))
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.inspect_state(|state| state.is_silent)
     }
 
     pub fn has_stop_record(&self, instance: InstanceId) -> bool {

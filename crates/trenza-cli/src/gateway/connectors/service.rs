@@ -14,6 +14,7 @@ use trenza_wire::control::{ConnectorReport, ConnectorState};
 use trenza_wire::protocol::{InstanceId, Refusal};
 
 use super::connector::{Connector, Preference};
+use super::process_indexes::{AddressState, group_addresses};
 use super::resolver::ConnectorName;
 use crate::config::ConnectorServiceConfig;
 
@@ -85,14 +86,30 @@ impl ConnectorService {
         }
     }
 
-    /// The connector at `index` in the ranking of `vehicle_name`.
+    /// The connector process at `index` in the ranking of `vehicle_name`.
     pub fn find_connector(&self, vehicle_name: &str, index: u8) -> Result<Arc<Connector>, Refusal> {
-        (self
-            .rank_connectors(vehicle_name)
-            .into_iter()
-            .nth(index.into()))
-        .filter(|connector| connector.get_preference(&self.config.name, None).is_some())
-        .ok_or(Refusal::ConnectorUnreachable)
+        (self.list_indexed_addresses(vehicle_name, index).into_iter())
+            .min_by_key(|connector| connector.is_silent())
+            .ok_or(Refusal::ConnectorUnreachable)
+    }
+
+    /// The addresses at which the process with `index` takes sessions.
+    pub fn list_indexed_addresses(&self, vehicle_name: &str, index: u8) -> Vec<Arc<Connector>> {
+        let ranked = self.rank_connectors(vehicle_name);
+        let names = Vec::from_iter(self.names.iter().map(|name| name.list_connectors()));
+        let states = Vec::from_iter(ranked.iter().map(|connector| {
+            let is_same = |other: &Arc<Connector>| Arc::ptr_eq(other, connector);
+            AddressState {
+                name_index: (names.iter().position(|name| name.iter().any(is_same))).unwrap_or(0),
+                is_ipv6: connector.address().is_ipv6(),
+                instance: connector.find_running_instance(),
+            }
+        }));
+        let group = group_addresses(&states).into_iter().nth(index.into());
+        let connectors = group.into_iter().flatten().map(|index| &ranked[index]);
+        let takes_sessions =
+            |each: &&Arc<Connector>| each.get_preference(&self.config.name, None).is_some();
+        connectors.filter(takes_sessions).cloned().collect()
     }
 
     /// Whether a session that was requested without an index stays on `current`.
@@ -105,8 +122,9 @@ impl ConnectorService {
     }
 
     pub fn find_instance(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
-        let mut connectors = self.list_current_and_previous().into_iter();
-        let connector = connectors.find(|connector| connector.is_running(instance));
+        let connector = (self.list_current_and_previous().into_iter())
+            .filter(|connector| connector.find_running_instance() == Some(instance))
+            .min_by_key(|connector| connector.is_silent());
         connector.ok_or_else(|| match self.get_state(instance) {
             ConnectorState::Ended => Refusal::ConnectorGone,
             _ => Refusal::ConnectorUnreachable,
