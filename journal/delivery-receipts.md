@@ -11,7 +11,7 @@
 | The node holds the service's FIN back until it has delivered everything | Not built. It breaks a half-close, and does nothing for a greeting |
 | The node turns `SO_LINGER` off once its socket has the last byte | Not built. Its crash would then look like a clean close to the service |
 | **A connector confirms the end of a resumable stream only once the service's kernel has acknowledged every byte** | Chosen. It needs no new frame, so agents of release 0.5 gain from it too |
-| **For a direct service, the agent asks on another stream** | Chosen, since QUIC's acknowledgment cannot wait. It asks only above 4 KiB, or in a backlog. A gateway of release 0.5 refuses the request, which counts as its acknowledgment did |
+| **For a direct service, the agent asks on another stream** | Chosen, since QUIC's acknowledgment cannot wait. It asks above 4 KiB, in a backlog, or [without an answer](short-messages-counted-as-delivered-at-the-gateway.md). A gateway of release 0.5 refuses the request, which counts as its acknowledgment did |
 
 A confirmation alone does not end a period of refusals. A node of release 0.5 confirms a message just before it refuses it, and 100 messages were then sent 4,425 times in 10 s.
 

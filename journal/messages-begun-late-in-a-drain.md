@@ -48,13 +48,29 @@ A backlog now often waits in the agent through a gateway's restart, with no refu
 (`a_backlog_that_has_paused_with_nothing_in_transit_begins_a_new_chain`).
 
 An independent check, by a model, found that this delayed feeds. A device on the LAN that had connected in an outage had a full socket, so it counted as a long message, and five feeds began one after another, the last after 3 s.
-A `realtime` connection now waits only if its client is known to have closed (`feeds_with_full_sockets_begin_together_after_an_outage`). In other classes such a client still waits, since it may be a message.
+A `realtime` connection now waits only if its client is known to have closed (`feeds_with_full_sockets_begin_together_after_an_outage`). Other classes [search for its FIN](lan-streams-waited-for-each-other.md) first.
 
-**What remains.** Each forward assumes the whole link, and its rate is stale just after a failover: with four busy forwards, a stop cut off 8 of 16 messages, and at a failover all 16. A message that has begun, and needs longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. `known_issue_a_stopping_connector_completes_a_long_message` shows that.
-A message counts with the bytes that its client has written: `sock_diag` has those of a local one, and a remote one with a full window is taken to have 1 MiB more. Several longer ones from other hosts, or clients that connect before they write, can still begin together.
+## The rate is the forward's own
+
+Each forward assumed the whole link. The window is now also at most what the node has acknowledged of that forward's messages lately, with weights that decay in 1.5 s.
+That accounts for other forwards, feeds and video without any shared state. Dividing the estimate by the number of busy forwards would have missed the last two.
+A burst of 64 KiB needs no measurement, and a message whose acknowledgments pause for 0.5 s waits for its service, so it counts only against the link's estimate.
+
+| 16 messages of 150 kB at 1 Mbit/s, and a connector's stop | Cut off before | Now |
+| --- | --- | --- |
+| One forward | 0 | 0 |
+| Four forwards | 8 | 4 |
+| Eight forwards | 16 | 9 |
+| Written in the instant in which a link of 20 Mbit/s fails | 16 | 16 |
+
+The five backlogs of the table above took 20.5, 24.7, 14.7, 18.2 and 8.7 s, against 20.5, 23.5, 14.7, 18.7 and 8.6 (one run each).
+
+**What remains.** Each forward begins one message at once, so that another's long one cannot delay an urgent one. Messages that have begun on a fast link stay incomplete when its rate falls.
+One can also need longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. `known_issue_a_stopping_connector_completes_a_long_message` shows that.
+A message counts with the bytes that its client has written: `sock_diag` has those of a local one, and a remote one with a full window is taken to have 1 MiB more. Clients that connect before they write can still begin together.
 
 **Cost.** On a slow link, a short message waits behind two long ones, where it used to wait behind 4 MiB. One in transit to the only connector waits for its restart.
 An agent of release 0.5 resets an open client whose request arrives in the round trip after SIGTERM.
 
 **Tests.** `a_stopping_connector_begins_no_message_that_its_exit_cuts_off`, `a_draining_gateway_begins_no_message_that_its_exit_cuts_off`, `an_open_client_whose_request_meets_a_stopping_connector_is_served`,
-`few_messages_are_incomplete_and_the_link_stays_busy`.
+`forwards_that_share_a_link_begin_no_message_that_a_stop_cuts_off`, `few_messages_are_incomplete_and_the_link_stays_busy`, `few_messages_are_incomplete_if_the_forward_gets_a_tenth_of_the_estimate`.

@@ -10,6 +10,7 @@ mod responses;
 mod retries;
 mod unix_services;
 mod urgent_data;
+mod waiting_messages;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};

@@ -3,14 +3,16 @@
 //! Invariant: after a stall or a pause of the agent, a connection gets its stream only once its connector, or a
 //! direct service's gateway, has answered since. If that had crashed meanwhile, nobody could tell whether the
 //! stream had arrived.
+//! A possible message also waits while the link that was heard last has failed, and no other has answered.
 //! A connection without a stream has sent nothing, so it takes another gateway without waiting for a verdict.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::select_all;
 use tokio::time::sleep;
-use trenza::Connection;
+use trenza::{Connection, LinkHealth};
 use trenza_wire::status::SessionState;
 
 use super::Forward;
@@ -30,6 +32,13 @@ pub(super) struct Coverage {
     pause_count: u32,
     /// The primary's ID and its latest packet, when a connector last answered through the standby.
     detour: Option<(u64, Option<trenza_proto::Instant>)>,
+}
+
+/// Whether the link of `connections` that was heard last, if there is any, has not failed.
+fn has_answered(connections: impl IntoIterator<Item = Connection>) -> bool {
+    let paths = connections.into_iter().flat_map(|each| each.paths());
+    (paths.max_by_key(|path| path.link.last_received))
+        .is_none_or(|path| path.link.health != LinkHealth::Failed)
 }
 
 impl Forward {
@@ -74,6 +83,42 @@ impl Forward {
             (coverage.is_session_stale, has_waited) = (false, true);
             sleep(CHECK_INTERVAL).await;
         }
+    }
+
+    /// Whether the link that was heard last has failed. An outage may have begun, since an idle link with
+    /// a long RTT takes seconds to fail.
+    pub(super) fn is_coverage_in_doubt(&self) -> bool {
+        !has_answered(self.list_connections())
+    }
+
+    /// Returns once a gateway has answered, the doubt has become a stall, or `is_needed` returns false.
+    pub(super) async fn resolve_coverage_doubt(&self, is_needed: impl Fn() -> bool + Sync) {
+        // Nothing else need probe an idle link.
+        let pings = (self.list_connections())
+            .map(|each| async move { drop(each.ping_peer().await) }.boxed());
+        let poll = async {
+            sleep(CHECK_INTERVAL).await;
+            while is_needed()
+                && self.is_coverage_in_doubt()
+                && self.find_stalled_primary().is_none()
+            {
+                sleep(CHECK_INTERVAL).await;
+            }
+        };
+        select_all(pings.chain([poll.boxed()])).await;
+        // The primary's answer may come from a restarted gateway, or from one whose connector has ended.
+        let primary = self.dialer.watch_connection().borrow().clone();
+        if let Some(primary) = primary.filter(|each| is_needed() && has_answered([each.clone()])) {
+            let mut coverage = self.coverage.lock().await;
+            (coverage.stalled_id, coverage.is_session_stale) = (Some(primary.id()), true);
+        }
+    }
+
+    /// The primary and the standby, if they are open.
+    fn list_connections(&self) -> impl Iterator<Item = Connection> + use<> {
+        let primary = self.dialer.watch_connection().borrow().clone();
+        let standby = (self.dialer.endpoint.standby().now_or_never()).and_then(Result::ok);
+        (primary.into_iter().chain(standby)).filter(|each| each.close_reason().is_none())
     }
 
     /// Records the stalls in which no connection waits, and sends nothing for them until one does. It also has

@@ -141,6 +141,7 @@ impl QueueEntry {
 
     pub fn record_lengths(&self, length: u64, acknowledged_length: u64) {
         (self.queue.schedule.lock().unwrap()).record_lengths(
+            Instant::now(),
             self.index,
             length,
             acknowledged_length,

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod deadline;
+mod link_share;
 mod monitor;
 mod receipt;
 mod sender;
@@ -46,6 +47,8 @@ pub(super) struct Record<'a> {
     /// Signals that the client has sent bytes, or that its stream has failed.
     activity: Notify,
     has_stream: AtomicBool,
+    /// Whether [`Self::wait_for_link`] has looked for the end of its input.
+    is_probed: AtomicBool,
     /// Whether it is part of the queue's `held_count`.
     is_held: AtomicBool,
     /// Whether it is part of the forward's `resettable_count`.
@@ -62,6 +65,7 @@ impl<'a> Record<'a> {
             entry,
             activity: Notify::new(),
             has_stream: AtomicBool::new(false),
+            is_probed: AtomicBool::new(false),
             is_held: AtomicBool::new(false),
             is_resettable: AtomicBool::new(false),
         }

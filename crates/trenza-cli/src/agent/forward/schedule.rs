@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trenza_wire::protocol::OrderTicket;
 
-use self::link_window::Progress;
+use self::link_window::{LinkWindow, Progress};
 
 /// The most that the messages in transit may be charged, unless there is only one.
 pub const WINDOW_LENGTH: u64 = 4 << 20;
@@ -44,6 +44,7 @@ pub struct Schedule<W> {
     /// The charges of the members of `in_transit` on `route`, and the number of them that belong to a backlog.
     charged_length: u64,
     backlog_count: usize,
+    link_window: LinkWindow,
     /// Present while the service refuses.
     retry: Option<Retry>,
     /// The ticket that follows the latest one on `route`.
@@ -104,6 +105,7 @@ impl<W> Default for Schedule<W> {
             route: 0,
             charged_length: 0,
             backlog_count: 0,
+            link_window: LinkWindow::default(),
             retry: None,
             chain: None,
             progress: (Duration::ZERO, None),
@@ -174,6 +176,9 @@ impl<W> Schedule<W> {
         if self.retry.is_none() {
             self.handle_progress(now, index);
         }
+        if let Some(transit) = self.in_transit.get_mut(&index) {
+            (self.link_window).record_confirmation(now, &mut transit.progress);
+        }
         self.end_transit(index);
     }
 
@@ -227,10 +232,16 @@ impl<W> Schedule<W> {
     }
 
     /// The message `index` has about `length` bytes, of which its node has `acknowledged_length`.
-    pub fn record_lengths(&mut self, index: u64, length: u64, acknowledged_length: u64) {
+    pub fn record_lengths(
+        &mut self,
+        now: Instant,
+        index: u64,
+        length: u64,
+        acknowledged_length: u64,
+    ) {
         if let Some(transit) = self.in_transit.get_mut(&index) {
-            transit.progress.length = length;
-            transit.progress.acknowledged_length = acknowledged_length;
+            let progress = &mut transit.progress;
+            (self.link_window).record_lengths(now, progress, length, acknowledged_length);
         }
     }
 
@@ -245,7 +256,8 @@ impl<W> Schedule<W> {
     ) -> bool {
         let others = self.in_transit.values().filter(|each| each.route == route);
         let others = others.map(|each| each.progress);
-        self.open_clients.contains_key(&index) || link_window::has_room(now, rate, length, others)
+        self.open_clients.contains_key(&index)
+            || self.link_window.has_room(now, rate, length, others)
     }
 
     /// Equal values of `route` lead to the same node.
@@ -322,11 +334,7 @@ impl<W> Schedule<W> {
             route,
             length: 0,
             is_backlog,
-            progress: Progress {
-                start_time: now,
-                length,
-                acknowledged_length: 0,
-            },
+            progress: Progress::new(now, length),
         };
         self.in_transit.insert(index, transit);
         self.set_length(index, length);

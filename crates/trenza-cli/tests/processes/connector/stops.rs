@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use trenza_emulator::{Direction, LinkConfig};
 use trenza_testbed::{LinkSpec, Node, Service, Testbed, TestbedConfig};
 
+use crate::link_costs::edit_tables;
 use crate::operations::*;
 use crate::support::{PROGRAM, set_outages};
 
@@ -96,16 +97,20 @@ fn check_rolling_restart(connector_count: usize) {
 }
 
 /// The link needs 20 s for the backlog, and under 1 s for each message.
-fn check_stop_during_backlog(connector_count: usize) {
-    const MESSAGE_COUNT: u8 = 24;
-    const MESSAGE_LENGTH: usize = 200_000;
+fn check_stop_during_backlog(connector_count: usize, services: &[Service], message_count: u8) {
+    let message_length = 4_800_000 / usize::from(message_count);
     let mut testbed = create_clean_testbed(1, 1, 2);
+    edit_tables(&mut testbed.agents[0], "forwards", |forwards| {
+        (forwards.iter_mut()).for_each(|each| each["class"] = "standard".into());
+    });
     if connector_count > 0 {
         testbed.add_connectors(connector_count).unwrap();
     }
     (testbed.gateways[0].merge_config(toml::toml! { drain_timeout_s = 8 })).unwrap();
     testbed.start().unwrap();
-    testbed.connect(0, Service::Records).unwrap();
+    for service in services {
+        testbed.connect(0, *service).unwrap();
+    }
     let mut nodes = match connector_count {
         0 => std::mem::take(&mut testbed.gateways),
         _ => std::mem::take(&mut testbed.connectors),
@@ -113,49 +118,58 @@ fn check_stop_during_backlog(connector_count: usize) {
     let (testbed, is_done) = (&testbed, &AtomicBool::new(false));
     let (sender, results) = std::sync::mpsc::channel();
     let mut indices = scope(|scope| {
-        for index in 0..MESSAGE_COUNT {
-            scope.spawn(move || send_message(testbed, &vec![index; MESSAGE_LENGTH]));
+        for (index, service) in (0..message_count).zip(services.iter().cycle()) {
+            let mut client = testbed.dial(0, *service).unwrap();
+            scope.spawn(move || client.write_all(&vec![index; message_length]).unwrap());
             sleep(Duration::from_millis(50));
         }
-        scope.spawn(move || {
-            while let Ok(mut server) = testbed.accept(Service::Records)
-                && !is_done.load(Relaxed)
-            {
-                let sender = sender.clone();
-                scope.spawn(move || {
-                    let mut message = Vec::new();
-                    // A refused connection ends in a reset, without a byte.
-                    drop(server.read_to_end(&mut message));
-                    if let Some(&index) = message.first() {
-                        let _ = sender.send((index, message.len()));
-                    }
-                });
-            }
-        });
+        for service in services {
+            let sender = sender.clone();
+            scope.spawn(move || {
+                while let Ok(mut server) = testbed.accept(*service)
+                    && !is_done.load(Relaxed)
+                {
+                    let sender = sender.clone();
+                    scope.spawn(move || {
+                        let mut message = Vec::new();
+                        // A refused connection ends in a reset, without a byte.
+                        drop(server.read_to_end(&mut message));
+                        if let Some(&index) = message.first() {
+                            let _ = sender.send((index, message.len()));
+                        }
+                    });
+                }
+            });
+        }
         let _guard = scopeguard::guard((), |()| {
             is_done.store(true, Relaxed);
-            drop(testbed.dial(0, Service::Records));
+            (services.iter()).for_each(|each| drop(testbed.dial(0, *each)));
         });
         restart_node(&mut nodes[0]);
         let receive_index = |_| {
             let (index, length) = results.recv_timeout(Duration::from_secs(60)).unwrap();
-            assert_eq!(length, MESSAGE_LENGTH, "message {index} was cut off");
+            assert_eq!(length, message_length, "message {index} was cut off");
             index
         };
-        Vec::from_iter((0..MESSAGE_COUNT).map(receive_index))
+        Vec::from_iter((0..message_count).map(receive_index))
     });
     indices.sort_unstable();
-    assert_eq!(indices, Vec::from_iter(0..MESSAGE_COUNT));
+    assert_eq!(indices, Vec::from_iter(0..message_count));
 }
 
 #[test]
 fn a_stopping_connector_begins_no_message_that_its_exit_cuts_off() {
-    check_stop_during_backlog(1);
+    check_stop_during_backlog(1, &[Service::Records], 24);
+}
+
+#[test]
+fn forwards_that_share_a_link_begin_no_message_that_a_stop_cuts_off() {
+    check_stop_during_backlog(1, &Service::ALL, 60);
 }
 
 #[test]
 fn a_draining_gateway_begins_no_message_that_its_exit_cuts_off() {
-    check_stop_during_backlog(0);
+    check_stop_during_backlog(0, &[Service::Records], 24);
 }
 
 /// An open bug: the message needs 20 s of the link, and the drain ends after 5.

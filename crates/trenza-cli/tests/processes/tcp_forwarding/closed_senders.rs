@@ -3,12 +3,12 @@
 use std::os::fd::AsRawFd;
 use std::process::Command;
 
-use trenza_emulator::Direction;
-use trenza_testbed::Node;
+use trenza_emulator::{Direction, LinkConfig};
+use trenza_testbed::{LinkSpec, Node, TestbedConfig};
 
 use super::aborts::start_testbed;
 use super::*;
-use crate::support::set_outages;
+use crate::support::{PROGRAM, set_outages};
 
 /// Closes `socket`, and waits until its kernel has discarded it, which by default takes 60 s.
 pub(super) fn close_and_expire_socket(socket: TcpStream) {
@@ -286,6 +286,58 @@ fn messages_that_wait_for_a_gateway_keep_their_order() {
     }
 }
 
+/// The idle satellite link takes seconds to fail. A message that left meanwhile would be in doubt after the crash.
+#[test]
+fn messages_early_in_an_outage_outlast_a_crash_in_order_beside_an_idle_backup_link() {
+    for connector_count in [0, 1] {
+        let links = [("cellular", false, 40), ("satellite", true, 900)];
+        let links = links.map(|(name, backup, rtt_ms)| LinkSpec {
+            name,
+            backup,
+            config: LinkConfig::new(1_000_000, 1_000_000, Duration::from_millis(rtt_ms)),
+        });
+        let config = TestbedConfig {
+            program: PROGRAM.into(),
+            gateway_count: 1,
+            vehicle_count: 1,
+            links: links.into(),
+            seed: 1,
+        };
+        let mut testbed = Testbed::new(config).unwrap();
+        if connector_count > 0 {
+            testbed.add_connectors(connector_count).unwrap();
+        }
+        testbed.start().unwrap();
+        let mut feed = testbed.connect(0, Service::Monitor).unwrap();
+        testbed.connect(0, Service::Records).unwrap();
+        std::thread::sleep(Duration::from_secs(6));
+        set_outages(&mut testbed, &[1], &Direction::BOTH);
+        assert_delivery(&feed.client, &feed.server);
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        feed.client.write_all(b"sample").unwrap();
+        wait_for_status(&testbed.agents[0], "/links/0/state", "failed");
+        for index in 0..10 {
+            (testbed
+                .dial(0, Service::Records)
+                .unwrap()
+                .write_all(&[index]))
+            .unwrap();
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let node = (testbed.connectors.first_mut()).unwrap_or(&mut testbed.gateways[0]);
+        node.send_signal(Signal::KILL).unwrap();
+        node.process.as_mut().unwrap().wait_for_exit().unwrap();
+        node.start().unwrap();
+        set_outages(&mut testbed, &[0, 1], &[]);
+        for index in 0..10 {
+            assert_eq!(
+                read_to_end(&testbed.accept(Service::Records).unwrap()),
+                [index]
+            );
+        }
+    }
+}
+
 /// Adds the service `extra`, whose accept queue is full.
 pub(super) fn create_hung_service(testbed: &mut Testbed, has_connector: bool) -> TcpListener {
     let listener = TcpListener::bind((testbed.ip(), 0)).unwrap();
@@ -312,7 +364,7 @@ fn add_service_at(testbed: &mut Testbed, address: SocketAddr, has_connector: boo
 }
 
 /// The node that connects to the last service, and the pointer to its number of connections.
-fn find_active_count(testbed: &Testbed) -> (&Node, String) {
+pub(super) fn find_active_count(testbed: &Testbed) -> (&Node, String) {
     let node = testbed.connectors.first().unwrap_or(&testbed.gateways[0]);
     let index = get_status(node)["services"].as_array().unwrap().len() - 1;
     (node, format!("/services/{index}/active_count"))

@@ -431,6 +431,32 @@ fn feeds_with_full_sockets_begin_together_after_an_outage() {
     });
 }
 
+/// No client closes, and the link needs minutes for what the agent may read ahead of them.
+#[test]
+#[ignore = "needs root"]
+fn endless_streams_from_the_lan_delay_neither_each_other_nor_a_message() {
+    const CLIENT_COUNT: usize = 5;
+    run_with_lan(|device| {
+        let mut testbed = create_clean_testbed(1, 1, 1);
+        let listen = SocketAddr::from((LAN_IP, 30000));
+        edit_tables(&mut testbed.agents[0], "forwards", |forwards| {
+            forwards.retain(|forward| forward["service"].as_str() == Some("records"));
+            forwards[0]["tcp_listen"] = listen.to_string().into();
+        });
+        testbed.start().unwrap();
+        wait_for_status(&testbed.agents[0], "/forwards/0/state", "connected");
+        for _ in 0..CLIENT_COUNT {
+            let mut client = device.enter(|| connect(listen));
+            client.set_write_timeout(None).unwrap();
+            spawn(move || std::io::copy(&mut std::io::repeat(0), &mut client));
+        }
+        let _servers = [(); CLIENT_COUNT].map(|()| testbed.accept(Service::Records).unwrap());
+        connect(listen).write_all(b"message").unwrap();
+        let message = std::io::read_to_string(testbed.accept(Service::Records).unwrap());
+        assert_eq!(message.unwrap(), "message");
+    });
+}
+
 macro_rules! define_tests {
     ($($name:ident: $fault:expr,)*) => {$(
         #[test]

@@ -148,7 +148,7 @@ impl ProgramSocket {
     }
 
     /// Drops the copy of a message that the stream's peer has, unless `budget` has room for it. A node of
-    /// release 0.5 can still refuse such a message, and so can any direct service's gateway if it is short.
+    /// release 0.5 can still refuse such a message.
     pub fn retain_input_copy(&self, budget: &CopyBudget) {
         self.update(|each| {
             each.input_copy.take_if(|copy| {

@@ -197,6 +197,12 @@ impl ProgramSocket {
         (self.wait_until(|each| each.outbound.is_delivered() == expected)).await;
     }
 
+    /// Waits until the stream has had a byte or an end for the program.
+    pub async fn wait_for_answer(&self) {
+        self.wait_until(|each| self.has_stream_bytes.load(Relaxed) || each.has_read_end)
+            .await;
+    }
+
     /// Gives the outbound direction its FIN, reset and timeouts, until the program has aborted.
     pub async fn wait_for_abort(&self) -> io::Error {
         loop {

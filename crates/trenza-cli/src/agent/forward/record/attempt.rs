@@ -80,10 +80,10 @@ impl Record<'_> {
                     continue;
                 }
                 let length = self.estimate_message_length();
-                if !self.may_be_feed()
+                if self.may_be_message()
                     && !self.entry.has_link_room(id, length, self.read_link_rate())
                 {
-                    Box::pin(self.entry.wait_for_change()).await;
+                    Box::pin(self.wait_for_link()).await;
                     continue;
                 }
                 let charge = self.socket.count_received_bytes().min(MAX_COPY_CHARGE);
@@ -132,6 +132,10 @@ impl Record<'_> {
         let may_have_closed = || !self.socket.get_client_state().permits_reset();
         loop {
             self.forward.wait_for_coverage().await;
+            if may_have_closed() && self.forward.is_coverage_in_doubt() {
+                Box::pin(self.forward.resolve_coverage_doubt(may_have_closed)).await;
+                continue;
+            }
             match self.forward.wait_for_session().await {
                 // If a silent connector never returned, nobody could tell whether it had delivered the
                 // message. An open client's stream looks for a gateway that hears it, and fails in time.
@@ -261,6 +265,7 @@ impl Record<'_> {
             &mut stream.send,
             &lease.connection,
             dialer,
+            self.socket,
             ticket.is_some(),
         );
         let relay = self.relay_socket(&mut sender, &mut stream.receive, &silence);

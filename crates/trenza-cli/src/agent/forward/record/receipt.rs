@@ -3,20 +3,27 @@
 //! QUIC's acknowledgment shows only that the gateway has the bytes. A connector needs no request, since it
 //! confirms the end of a resumable stream that late.
 
+use std::time::Duration;
+
 use anyhow::Result;
+use tokio::time::timeout;
 use trenza::{Connection, SendStream};
 use trenza_forward::relay::stream::ByteSender;
+use trenza_forward::relay::tcp::ProgramSocket;
 use trenza_wire::protocol::{Refusal, Request};
 
 use crate::agent::dialer::Dialer;
 
 /// A service's socket takes this many bytes at once, so its answer shows that it has them.
 const MAX_UNCONFIRMED_LENGTH: u64 = 4 << 10;
+/// Most services answer or close this soon after the acknowledgment, which saves the request.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct ReceiptSender<'a> {
     sender: &'a mut SendStream,
     connection: &'a Connection,
     dialer: &'a Dialer,
+    socket: &'a ProgramSocket,
     /// Whether even a short stream needs its receipt.
     is_ordered: bool,
     is_finished: bool,
@@ -27,14 +34,23 @@ impl<'a> ReceiptSender<'a> {
         sender: &'a mut SendStream,
         connection: &'a Connection,
         dialer: &'a Dialer,
+        socket: &'a ProgramSocket,
         is_ordered: bool,
     ) -> Self {
         Self {
             sender,
             connection,
             dialer,
+            socket,
             is_ordered,
             is_finished: false,
+        }
+    }
+
+    async fn wait_for_answer_or_receipt(&self) -> Result<()> {
+        match timeout(ANSWER_TIMEOUT, self.socket.wait_for_answer()).await {
+            Ok(()) => Ok(()),
+            Err(_) => self.wait_for_receipt().await,
         }
     }
 
@@ -69,9 +85,12 @@ impl ByteSender for ReceiptSender<'_> {
 
     async fn finished(&self) -> Result<()> {
         let acknowledgment = ByteSender::finished(self.sender);
-        let needs_receipt = || self.sender.written_offset() > MAX_UNCONFIRMED_LENGTH;
-        if !(self.is_finished && (self.is_ordered || needs_receipt())) {
+        if !self.is_finished {
             return acknowledgment.await;
+        }
+        if !self.is_ordered && self.sender.written_offset() <= MAX_UNCONFIRMED_LENGTH {
+            acknowledgment.await?;
+            return Box::pin(self.wait_for_answer_or_receipt()).await;
         }
         tokio::try_join!(biased; acknowledgment, Box::pin(self.wait_for_receipt())).map(drop)
     }

@@ -5,9 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use trenza::Class;
 use trenza_forward::relay::stream::ByteSender;
-use trenza_forward::relay::tcp::{ClientState, MAX_MESSAGE_LENGTH};
+use trenza_forward::relay::tcp::MAX_MESSAGE_LENGTH;
 
 use super::Record;
 
@@ -19,32 +18,6 @@ const MAX_STREAM_CHARGE: u64 = 64 << 10;
 const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval while none arrives.
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// Stands for what a client on another host still has to send.
-const REMOTE_REMAINDER_LENGTH: u64 = 1 << 20;
-/// A socket with this many bytes may have closed its window, which hides the rest of the message.
-const MIN_FULL_BUFFER_LENGTH: u64 = 48 << 10;
-
-impl Record<'_> {
-    pub(super) fn estimate_message_length(&self) -> u64 {
-        let length = self.socket.count_received_bytes();
-        if length < MIN_FULL_BUFFER_LENGTH || self.socket.has_complete_message() {
-            return length;
-        }
-        length + (self.socket.count_withheld_bytes()).unwrap_or(REMOTE_REMAINDER_LENGTH)
-    }
-
-    /// A full socket hides whether its client has closed, and a feed must not wait for the answer.
-    pub(super) fn may_be_feed(&self) -> bool {
-        self.forward.dialer.class == Class::Realtime
-            && self.socket.get_client_state() != ClientState::Closed
-    }
-
-    /// In bytes per second.
-    pub(super) fn read_link_rate(&self) -> u64 {
-        let connection = self.forward.dialer.watch_connection().borrow().clone();
-        connection.map_or(0, |each| each.rate_estimate(self.forward.dialer.class))
-    }
-}
 
 pub struct RecordSender<'a, S> {
     sender: S,
