@@ -28,6 +28,8 @@ pub struct EndpointStats {
     pub refusals: u64,
     /// Packets that a server sent while its input was queueing up.
     pub overload_packets: u64,
+    /// Packets that a server received on connections that a limit on buffered bytes throttles.
+    pub throttled_packets: u64,
     /// Messages that a server's full sockets have dropped.
     pub input_drops: u64,
     /// Stateless resets sent.
@@ -55,6 +57,7 @@ impl AddAssign for EndpointStats {
         self.retries += other.retries;
         self.refusals += other.refusals;
         self.overload_packets += other.overload_packets;
+        self.throttled_packets += other.throttled_packets;
         self.input_drops += other.input_drops;
         self.stateless_resets += other.stateless_resets;
         self.internal_errors += other.internal_errors;

@@ -33,6 +33,7 @@ impl UploadCounters {
 
     pub fn take_snapshot(&self) -> UploadStatus {
         UploadStatus {
+            waiting_count: 0,
             active_count: self.active_count.load(Relaxed),
             saved_count: self.saved_count.load(Relaxed),
             saved_bytes: self.saved_bytes.load(Relaxed),

@@ -393,6 +393,9 @@ pub struct Traffic {
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct UploadStatus {
     pub active_count: u64,
+    /// On a gateway, the active uploads that wait for its memory.
+    #[serde(default)]
+    pub waiting_count: u64,
     pub saved_count: u64,
     pub saved_bytes: u64,
     pub failed_attempt_count: u64,
@@ -424,6 +427,9 @@ pub struct TransportStatus {
     pub handshake_count: u64,
     pub refusal_count: u64,
     pub overload_packet_count: u64,
+    /// Rises while a limit on buffered bytes throttles a connection.
+    #[serde(default)]
+    pub throttled_packet_count: u64,
     /// Internal errors that closed one connection.
     pub internal_error_count: u64,
     pub migration_count: u64,
@@ -439,6 +445,7 @@ impl From<EndpointStats> for TransportStatus {
             handshake_count: stats.handshakes,
             refusal_count: stats.refusals,
             overload_packet_count: stats.overload_packets,
+            throttled_packet_count: stats.throttled_packets,
             internal_error_count: stats.internal_errors,
             migration_count: stats.migrations,
             dropped_packet_count: stats.dropped_packets,

@@ -29,6 +29,7 @@ const TRANSPORT: &[Definition<TransportStatus>] = &[
     ("handshakes", Counter, "Completed handshakes", |t| t.handshake_count as f64),
     ("refusals", Counter, "Connections refused at a limit or when draining", |t| t.refusal_count as f64),
     ("overload_packets", Counter, "Packets that a gateway sent while it was overloaded", |t| t.overload_packet_count as f64),
+    ("throttled_packets", Counter, "Packets that arrived on connections that a limit on buffered bytes throttles", |t| t.throttled_packet_count as f64),
     ("internal_errors", Counter, "Internal errors that closed one connection", |t| t.internal_error_count as f64),
     ("migrations", Counter, "Paths that moved to another address", |t| t.migration_count as f64),
     ("dropped_packets", Counter, "Invalid or repeated packets", |t| t.dropped_packet_count as f64),
@@ -58,6 +59,7 @@ const CREDENTIALS: &[Definition<CredentialStatus>] = &[
 #[rustfmt::skip]
 const UPLOADS: &[Definition<UploadStatus>] = &[
     ("uploads_active", Gauge, "Uploads in progress", |u| u.active_count as f64),
+    ("uploads_waiting", Gauge, "Those that wait for a gateway's memory", |u| u.waiting_count as f64),
     ("uploads_saved", Counter, "Receipts", |u| u.saved_count as f64),
     ("uploads_saved_bytes", Counter, "Size of the files with a receipt", |u| u.saved_bytes as f64),
     ("uploads_failed_attempts", Counter, "Attempts without a receipt", |u| u.failed_attempt_count as f64),

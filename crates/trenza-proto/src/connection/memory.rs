@@ -2,6 +2,7 @@
 
 use super::Connection;
 use crate::context::EndpointContext;
+use crate::stream::MemoryPressure;
 
 /// Usage is counted in whole units, so that a connection below one touches no shared state.
 pub(super) const MEMORY_UNIT: u64 = 16 << 10;
@@ -17,10 +18,13 @@ impl Connection {
         };
         if usage == *recorded && !context.memory.may_be_full() {
             // The peer's state is not in the CPU cache.
-            self.streams.set_memory_pressure(false);
+            self.streams.set_memory_pressure(MemoryPressure::None);
         } else if let Some(peer) = context.links.peers.get_mut(peer) {
-            let is_full = context.memory.record_usage(peer, recorded, usage);
-            self.streams.set_memory_pressure(is_full && usage > 0);
+            let pressure = context.memory.record_usage(peer, recorded, usage);
+            self.streams.set_memory_pressure(match usage {
+                0 => MemoryPressure::None,
+                _ => pressure,
+            });
         }
     }
 }

@@ -175,6 +175,9 @@ impl Connection {
         payload: &[u8],
     ) -> Result<(), ConnectionError> {
         self.account_memory(context);
+        if self.streams.has_memory_pressure() {
+            context.stats.throttled_packets += 1;
+        }
         self.streams
             .set_overload(self.must_withhold_credit(context));
         let is_batching = self.get_path_owner().is_batching(context);

@@ -63,8 +63,8 @@ pub struct ServerLimits {
     pub max_handshakes: usize,
     /// While this many handshakes are unfinished or waiting, a client without a token gets a Retry.
     pub retry_threshold: usize,
-    /// Bytes of the node's streams and datagrams, beyond which connections that hold over 16 KiB
-    /// are throttled.
+    /// Bytes of the node's streams and datagrams, beyond which the identities that hold more than
+    /// their share are throttled. At 1.5 times this, every connection that holds over 16 KiB is.
     pub max_buffered_bytes: u64,
     /// The same limit for the connections of one certificate.
     pub max_buffered_bytes_per_identity: u64,

@@ -104,7 +104,7 @@ impl Endpoint {
         );
         let mut context = EndpointContext::new(Side::Server, config.transport.clone(), codec, seed);
         context.memory = MemoryBudget::new(
-            config.usage.buffered_bytes.clone(),
+            config.usage.memory.clone(),
             config.limits.max_buffered_bytes,
             config.limits.max_buffered_bytes_per_identity,
         );

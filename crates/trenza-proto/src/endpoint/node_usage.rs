@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, Mutex, PoisonError};
 
+use crate::memory_budget::MemoryUsage;
 use crate::shared_counter::SharedCounter;
 
 /// The counters behind those [`ServerLimits`](crate::ServerLimits) that apply to a whole node.
 #[derive(Clone, Default)]
 pub struct NodeUsage {
-    pub(crate) buffered_bytes: SharedCounter,
+    pub(crate) memory: MemoryUsage,
     pub(crate) handshake_count: SharedCounter,
     /// Indexed by worker.
     placements: Arc<Mutex<Vec<Placement>>>,

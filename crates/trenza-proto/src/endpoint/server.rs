@@ -232,7 +232,9 @@ impl Server {
         };
         let mut create_peer = || {
             let identity = Arc::new(PeerIdentity::new(chain.to_vec()));
-            context.links.peers.insert(Peer::with_identity(identity))
+            let peer = context.links.peers.insert(Peer::with_identity(identity));
+            (context.memory.peer_count).set_value(context.links.peers.len() as u64);
+            peer
         };
         let peer = match chain.first().filter(|_| self.tls.has_unique_clients()) {
             Some(leaf) => *self
@@ -295,6 +297,7 @@ impl Server {
                     && let Some(peer) = context.links.peers.remove_unused(peer)
                     && let Some(identity) = peer.identity
                 {
+                    (context.memory.peer_count).set_value(context.links.peers.len() as u64);
                     self.identities.remove(
                         &identity
                             .certificates

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::PRESSURE_STREAM_BYTES;
 use super::credit::SendCredit;
+use super::pressure::{MemoryPressure, PRESSURE_STREAM_BYTES};
 use super::send_half::{SendHalf, Waiting};
 use crate::{Class, StreamId};
 
@@ -33,7 +33,7 @@ pub(super) struct SendBudget {
     pub buffered_bytes: u64,
     /// Streams that are finished and not fully acknowledged.
     pub fin_count: u32,
-    pub has_memory_pressure: bool,
+    pub memory_pressure: MemoryPressure,
     /// The units by which the peer lets the limit of `credit` be exceeded.
     pub reserve_unit_count: u16,
     /// Most unsent bytes of one stream.
@@ -53,7 +53,7 @@ impl SendBudget {
             credit: SendCredit::default(),
             buffered_bytes: 0,
             fin_count: 0,
-            has_memory_pressure: false,
+            memory_pressure: MemoryPressure::None,
             reserve_unit_count: 0,
             send_window: MIN_SEND_WINDOW,
             full_classes: 0,
@@ -94,7 +94,7 @@ impl SendBudget {
 
     /// Bytes that the stream's own credit and the send window allow.
     pub fn stream_room(&self, half: &SendHalf) -> u64 {
-        let window_room = if self.has_memory_pressure {
+        let window_room = if self.memory_pressure.limits_class(half.class) {
             PRESSURE_STREAM_BYTES.saturating_sub(half.buffered_bytes())
         } else {
             self.get_send_window(half.class)

@@ -1,8 +1,9 @@
 //! Validation and dispatch of the peer's stream frames (RFC 9000 sections 19.4 to 19.14).
 
 use super::control::Control;
+use super::pressure::{MemoryPressure, PRESSURE_STREAM_COUNT};
 use super::send_half::ResetCause;
-use super::{Accepted, PRESSURE_STREAM_COUNT, StreamEvent, Streams};
+use super::{Accepted, StreamEvent, Streams};
 use crate::wire::StreamFrame;
 use crate::{Direction, ErrorCode, StreamId, TransportError};
 
@@ -30,8 +31,8 @@ impl Streams {
     pub fn handle_frame(&mut self, frame: StreamFrame<'_>) -> Result<Accepted, TransportError> {
         if let Some((id, part)) = find_target(frame) {
             self.admit_stream(id, part)?;
-            let is_full =
-                self.has_memory_pressure() && self.table.streams.len() >= PRESSURE_STREAM_COUNT;
+            let is_full = self.budget.memory_pressure == MemoryPressure::AllStreams
+                && self.table.streams.len() >= PRESSURE_STREAM_COUNT;
             if is_full && self.table.is_unused(id) {
                 return Ok(Accepted::No);
             }

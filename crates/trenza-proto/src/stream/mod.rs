@@ -13,6 +13,7 @@ mod map;
 mod mirror;
 mod pages;
 mod prefetch;
+mod pressure;
 pub(crate) mod quantum;
 mod queue;
 mod reading;
@@ -33,6 +34,7 @@ mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use pressure::MemoryPressure;
 pub use receive_buffer::ReceiveBuffer;
 pub use reset_check::MAX_CHECK_COUNT;
 pub use send_buffer::SendBuffer;
@@ -52,11 +54,6 @@ use table::StreamTable;
 
 /// Capacity that the event queue keeps after a burst.
 const RETAINED_EVENT_CAPACITY: usize = 2;
-
-/// Bytes that a stream may buffer in each direction under memory pressure.
-const PRESSURE_STREAM_BYTES: u64 = 4 << 10;
-/// Streams beyond which the peer can use no further one under memory pressure.
-const PRESSURE_STREAM_COUNT: usize = 16;
 
 /// Caps a configured window, so that limits derived from it stay within their encodings.
 fn limit_window(window: u64) -> u64 {
@@ -201,14 +198,14 @@ impl Streams {
             - self.receive_credit.released
     }
 
-    /// Under pressure, each stream buffers only a few packets and the peer can use few new streams.
-    pub fn set_memory_pressure(&mut self, has_pressure: bool) {
-        self.budget.has_memory_pressure = has_pressure;
+    /// A throttled stream buffers only a few packets.
+    pub fn set_memory_pressure(&mut self, pressure: MemoryPressure) {
+        self.budget.memory_pressure = pressure;
     }
 
-    /// See [`Streams::set_memory_pressure`].
+    /// Whether any stream may be throttled.
     pub fn has_memory_pressure(&self) -> bool {
-        self.budget.has_memory_pressure
+        self.budget.memory_pressure != MemoryPressure::None
     }
 
     /// While the endpoint is overloaded, the peer's `bulk` streams get little credit.

@@ -6,8 +6,8 @@ use super::budget::RESERVE_UNIT;
 use super::control::Control;
 use super::credit::ReceiveCredit;
 use super::receive_half::{ReceiveHalf, ReceiveState};
-use super::{Accepted, PRESSURE_STREAM_BYTES, ReadError, ReceiveBuffer, StreamEvent, Streams};
-use crate::{ErrorCode, Instant, StreamId, TransportError};
+use super::{Accepted, ReadError, ReceiveBuffer, StreamEvent, Streams};
+use crate::{Direction, ErrorCode, Instant, StreamId, TransportError};
 
 /// A duplicate that is less far behind is usually the copy of a chunk that took two paths.
 const STALE_DISTANCE: u64 = 2000;
@@ -137,8 +137,13 @@ impl Streams {
         data: &[u8],
         fin: bool,
     ) -> Result<Accepted, TransportError> {
+        let default_class = self.table.default_class;
         let Some(stream) = self.table.get_mut(id) else {
             return Ok(Accepted::Yes);
+        };
+        let class = match id.direction() {
+            Direction::Bidirectional => stream.send.class,
+            Direction::Unidirectional => default_class,
         };
         let half = &mut stream.receive;
         let end = offset + data.len() as u64;
@@ -160,9 +165,13 @@ impl Streams {
         {
             return Ok(Accepted::No);
         }
-        let exceeds_memory = self.budget.has_memory_pressure
-            && new_bytes > 0
-            && half.credit.used + new_bytes - half.credit.released > PRESSURE_STREAM_BYTES;
+        let span = half.credit.used + new_bytes - half.credit.released;
+        let exceeds_memory = new_bytes > 0
+            && (self.budget.memory_pressure).refuses_data(
+                class,
+                span,
+                half.buffer.readable_bytes(),
+            );
         if half.state == ReceiveState::Open
             && (exceeds_memory || half.buffer.insert(offset, data).is_err())
         {

@@ -151,6 +151,48 @@ fn uploads_beyond_the_memory_limit_lose_nothing_and_do_not_stall_a_feed() {
 }
 
 #[test]
+fn flows_with_a_reader_keep_their_rate_beside_a_backlog_at_the_memory_limit() {
+    for limits in list_memory_limits() {
+        for class in [Class::Video, Class::Standard] {
+            let links = [40, 60].map(|rtt_ms| build_link(20_000, rtt_ms, 2.0));
+            let mut setup = Setup::new(links, 1, 1);
+            setup.servers[0].limits = limits;
+            let mut network = setup.start();
+            let [backlog, pair] = [Class::Bulk, class].map(|class| network.connect(class));
+            network.borrow_server(pair.server).set_default_class(class);
+            // Their state alone is enough for the connection to be charged.
+            for _ in 0..70 {
+                let mut client = network.borrow_client(pair.client);
+                let id = client.open_stream(Direction::Bidirectional).unwrap();
+                client.write(id, b"status").unwrap();
+            }
+            let mut feeds = [Feed::start(
+                &mut network,
+                pair,
+                true,
+                10_400,
+                milliseconds(33),
+            )];
+            let ids = [0; 8].map(|_| {
+                let mut client = network.borrow_client(backlog.client);
+                client.open_stream(Direction::Unidirectional).unwrap()
+            });
+            let mut age = Duration::ZERO;
+            for _ in 0..1000 {
+                for id in ids {
+                    let _ = network
+                        .borrow_client(backlog.client)
+                        .write(id, &[7; 10_000]);
+                }
+                age = age.max(run_feeds(&mut network, &mut feeds, milliseconds(20)));
+            }
+            assert!(network.nodes[0].workers[0].stats().throttled_packets > 0);
+            assert!(age < milliseconds(800), "{class:?}: {age:?}");
+        }
+    }
+}
+
+#[test]
 fn full_worker_refuses_until_a_connection_is_released() {
     let mut setup = build_setup();
     setup.links.truncate(1);

@@ -147,7 +147,11 @@ impl Application {
                 streams.reset(id, id.0);
             }
             2 | 3 => streams.set_stream_deadline(id, self.peer.now + 10 * RTT, id.0),
-            4..10 => streams.set_memory_pressure(rng.random_bool(0.3)),
+            4..10 => streams.set_memory_pressure(match rng.random_range(0..10) {
+                0..3 => MemoryPressure::AllStreams,
+                3..5 => MemoryPressure::Backlogs,
+                _ => MemoryPressure::None,
+            }),
             _ => streams.set_stream_class(id, Class::ALL[rng.random_range(0..4)]),
         }
         Some(())
