@@ -4,6 +4,15 @@
 
 **How it shows.** Beside 16 transfers to a service that had stopped reading, a transfer to another service of that connector and class fell from 38 to 3.4 Mbit/s.
 
-**Cause.** By reading: a vehicle's class has one window budget (`resumable/sessions.rs`). The stalled streams hold it, which leaves a new one 64 KiB in a round trip.
+**Cause.** A vehicle's class has one window budget (`resumable/sessions.rs`). The stalled streams hold it, which leaves a new one 64 KiB in a round trip.
 
-**Open.** `transfer_beside_stopped_reader` is expected to fail.
+The budget of unconfirmed bytes had the same fault for downloads, and nothing bounded the sum over all vehicles: 256 MiB of windows and 64 MiB unconfirmed for each.
+
+**Fix.** Each session, which is one forward, may use an eighth of its class's budget whatever the others hold. All windows of a connector share 768 MiB beyond 192 KiB for each session, and all unconfirmed bytes 256 MiB beyond 64 KiB for each stream.
+Windows are charged when they are granted, because a service that stops fills all of them at once. The other service now gets 37.6 Mbit/s.
+
+The first 64 KiB of a stream are the protocol's initial credit. Refusing them would mean not reading an attachment, which blocks the gateway's connection for every vehicle. So the number of connections bounds them.
+
+**Cost.** A session allocates a budget for each class that it uses. Once stopped services hold the total, a forward gets 256 KiB in a round trip.
+
+**Tests.** `transfer_beside_stopped_reader`, `writers_of_all_owners_wait_at_the_total_limit`, and those of `resumable/budget.rs`.

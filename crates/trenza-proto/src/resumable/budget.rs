@@ -3,8 +3,15 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use super::receive_buffer::INITIAL_WINDOW;
 use crate::Instant;
 use crate::rate_limit::RateLimit;
+
+/// A session's streams may use this fraction of each limit, whatever its owner's other sessions hold.
+const SESSION_SHARE_DIVISOR: u64 = 8;
+/// The growth of a session's windows that no [`TotalBudget`] limits. One window of 256 KiB carries
+/// 14 Mbit/s at an RTT of 150 ms.
+const GUARANTEED_WINDOW_GROWTH: u64 = 3 * INITIAL_WINDOW;
 
 /// The sizes of a [`Budget`].
 #[derive(Clone, Copy, Debug)]
@@ -71,13 +78,53 @@ impl Counters {
     }
 }
 
+/// What the streams of all owners hold beyond their own minimum.
+#[derive(Debug)]
+pub(super) struct TotalBudget {
+    max_window_bytes: u64,
+    max_send_bytes: u64,
+    /// Its lock also orders the changes of every [`Usage::window_bytes`].
+    window_bytes: Mutex<u64>,
+    send_bytes: AtomicU64,
+}
+
+impl TotalBudget {
+    pub(super) fn new(max_window_bytes: u64, max_send_bytes: u64) -> Self {
+        Self {
+            max_window_bytes,
+            max_send_bytes,
+            window_bytes: Mutex::default(),
+            send_bytes: AtomicU64::default(),
+        }
+    }
+
+    fn lock_window_bytes(&self) -> MutexGuard<'_, u64> {
+        (self.window_bytes.lock()).unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Default for TotalBudget {
+    fn default() -> Self {
+        Self::new(u64::MAX, u64::MAX)
+    }
+}
+
+#[derive(Debug, Default)]
+struct Usage {
+    window_bytes: AtomicU64,
+    send_bytes: AtomicU64,
+}
+
 /// Bounds the memory and the hedged traffic of the streams that share it.
 #[derive(Debug, Default)]
 pub struct Budget {
     limits: BudgetLimits,
     pub(super) counters: Arc<Counters>,
-    window_bytes: AtomicU64,
-    send_bytes: AtomicU64,
+    own_usage: Usage,
+    /// What `limits` apply to. It includes `own_usage`, and that of the owner's other sessions.
+    shared_usage: Arc<Usage>,
+    is_session: bool,
+    total: Arc<TotalBudget>,
     hedge_rate: Arc<Mutex<RateLimit<500>>>,
 }
 
@@ -91,11 +138,22 @@ impl Budget {
         }
     }
 
-    /// A budget with its own memory, which shares this one's counters and hedge rate.
-    pub(super) fn create_sibling(&self) -> Self {
+    /// A budget with its own memory within `total`, which shares this one's counters and hedge rate.
+    pub(super) fn create_sibling(&self, total: &Arc<TotalBudget>) -> Self {
         Self {
+            total: Arc::clone(total),
             hedge_rate: Arc::clone(&self.hedge_rate),
             ..Self::new(self.limits, Arc::clone(&self.counters))
+        }
+    }
+
+    /// One session's part of this budget. Credit cannot be taken back, so a service that has stopped
+    /// reading would otherwise leave nothing for the others.
+    pub(super) fn create_session_budget(&self) -> Self {
+        Self {
+            shared_usage: Arc::clone(&self.shared_usage),
+            is_session: true,
+            ..self.create_sibling(&self.total)
         }
     }
 
@@ -107,29 +165,60 @@ impl Budget {
     /// Reserves up to `length` bytes of receive window, and returns how many. One call gets at most
     /// a quarter of what is left, so that later streams can grow too.
     pub(super) fn reserve_window(&self, length: u64) -> u64 {
-        let compute_grant = |used: u64| length.min((self.limits.receive_bytes - used) / 4);
-        let update = |used| Some(used + compute_grant(used));
-        self.window_bytes
-            .fetch_update(Relaxed, Relaxed, update)
-            .map_or(0, compute_grant)
+        let mut total_bytes = self.total.lock_window_bytes();
+        let (limit, own_bytes) = (
+            self.limits.receive_bytes,
+            self.own_usage.window_bytes.load(Relaxed),
+        );
+        let shared_room = limit.saturating_sub(self.shared_usage.window_bytes.load(Relaxed)) / 4;
+        let free_length = GUARANTEED_WINDOW_GROWTH.saturating_sub(own_bytes);
+        let grant = length
+            .min(shared_room.max(self.compute_session_room(limit, own_bytes)))
+            .min(free_length + (self.total.max_window_bytes - *total_bytes) / 4);
+        *total_bytes += grant.saturating_sub(free_length);
+        for usage in [&self.own_usage, &self.shared_usage] {
+            usage.window_bytes.fetch_add(grant, Relaxed);
+        }
+        grant
     }
 
     pub(super) fn release_window(&self, length: u64) {
-        self.window_bytes.fetch_sub(length, Relaxed);
+        if length > 0 {
+            let mut total_bytes = self.total.lock_window_bytes();
+            let own_bytes = self.own_usage.window_bytes.fetch_sub(length, Relaxed);
+            self.shared_usage.window_bytes.fetch_sub(length, Relaxed);
+            *total_bytes -= length.min(own_bytes.saturating_sub(GUARANTEED_WINDOW_GROWTH));
+        }
+    }
+
+    fn compute_session_room(&self, limit: u64, own_bytes: u64) -> u64 {
+        match self.is_session {
+            true => (limit / SESSION_SHARE_DIVISOR).saturating_sub(own_bytes),
+            false => 0,
+        }
     }
 
     pub(super) fn get_send_capacity(&self) -> u64 {
-        self.limits
-            .send_bytes
-            .saturating_sub(self.send_bytes.load(Relaxed))
+        let limit = self.limits.send_bytes;
+        (limit.saturating_sub(self.shared_usage.send_bytes.load(Relaxed)))
+            .max(self.compute_session_room(limit, self.own_usage.send_bytes.load(Relaxed)))
     }
 
-    pub(super) fn add_send_bytes(&self, length: usize) {
-        self.send_bytes.fetch_add(length as u64, Relaxed);
+    pub(super) fn get_total_send_capacity(&self) -> u64 {
+        (self.total.max_send_bytes).saturating_sub(self.total.send_bytes.load(Relaxed))
     }
 
-    pub(super) fn release_send_bytes(&self, length: usize) {
-        self.send_bytes.fetch_sub(length as u64, Relaxed);
+    /// A stream's send buffer has changed from `previous` to `length` bytes.
+    pub(super) fn record_send_length(&self, previous: usize, length: usize) {
+        let (previous, length) = (previous as u64, length as u64);
+        for usage in [&self.own_usage, &self.shared_usage] {
+            (usage.send_bytes).fetch_add(length.wrapping_sub(previous), Relaxed);
+        }
+        // A feed thus never writes to the counter that all workers share.
+        if previous.max(length) > INITIAL_WINDOW {
+            let change = (length.max(INITIAL_WINDOW)).wrapping_sub(previous.max(INITIAL_WINDOW));
+            self.total.send_bytes.fetch_add(change, Relaxed);
+        }
     }
 
     /// When bytes may next be hedged.
@@ -150,5 +239,71 @@ impl Budget {
         self.hedge_rate
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const TOTAL_BYTES: u64 = 48 << 20;
+
+    /// Two sessions for each of three owners.
+    fn create_sessions() -> (Arc<TotalBudget>, Vec<Budget>) {
+        let total = Arc::new(TotalBudget::new(TOTAL_BYTES, TOTAL_BYTES));
+        let owners = [(); 3].map(|()| Budget::default().create_sibling(&total));
+        let sessions = owners.iter().flat_map(|owner| [owner; 2]);
+        (total, sessions.map(Budget::create_session_budget).collect())
+    }
+
+    fn exhaust_windows(budget: &Budget) -> u64 {
+        (0..200).map(|_| budget.reserve_window(3 << 20)).sum()
+    }
+
+    #[test]
+    fn a_session_keeps_its_share_beside_one_that_has_exhausted_their_budget() {
+        let (_, sessions) = create_sessions();
+        assert!(exhaust_windows(&sessions[0]) > 31 << 20);
+        assert_eq!(exhaust_windows(&sessions[1]), 4 << 20);
+        sessions[0].record_send_length(0, 8 << 20);
+        assert_eq!(sessions[0].get_send_capacity(), 0);
+        assert_eq!(sessions[1].get_send_capacity(), 1 << 20);
+    }
+
+    #[test]
+    fn a_session_keeps_its_guarantee_once_other_owners_have_exhausted_the_total() {
+        let (_, sessions) = create_sessions();
+        assert!(exhaust_windows(&sessions[0]) + exhaust_windows(&sessions[2]) > TOTAL_BYTES);
+        assert_eq!(exhaust_windows(&sessions[4]), GUARANTEED_WINDOW_GROWTH);
+    }
+
+    proptest! {
+        #[test]
+        fn the_total_is_bounded_and_returns_to_zero(
+            steps in prop::collection::vec((0..6usize, 0..4u64 << 20, 0..3u8), 0..400),
+        ) {
+            let (total, sessions) = create_sessions();
+            let (mut windows, mut send_lengths) = ([0; 6], [0; 6]);
+            for (index, length, action) in steps {
+                if action == 0 {
+                    let length = length.min(windows[index]);
+                    sessions[index].release_window(length);
+                    windows[index] -= length;
+                } else {
+                    windows[index] += sessions[index].reserve_window(length);
+                }
+                let previous = std::mem::replace(&mut send_lengths[index], length as usize >> 4);
+                sessions[index].record_send_length(previous, send_lengths[index]);
+                let charged = windows.map(|each| each.saturating_sub(GUARANTEED_WINDOW_GROWTH));
+                prop_assert_eq!(*total.lock_window_bytes(), charged.iter().sum::<u64>());
+                prop_assert!(*total.lock_window_bytes() <= TOTAL_BYTES);
+            }
+            for (session, length) in sessions.iter().zip(send_lengths) {
+                session.record_send_length(length, 0);
+            }
+            prop_assert_eq!(sessions[0].get_total_send_capacity(), TOTAL_BYTES);
+        }
     }
 }

@@ -175,6 +175,14 @@ impl ReceiveBuffer {
             return Err(ProtocolViolation("data past the end or the window limit"));
         }
         self.received_offset += data.len() as u64;
+        let length = self.bytes.len() + data.len();
+        if length > self.bytes.capacity() {
+            // A ring buffer touches all of its capacity, so that stays within the budgeted window.
+            let capacity = (2 * self.bytes.capacity())
+                .min(self.window as usize)
+                .max(length);
+            self.bytes.reserve_exact(capacity - self.bytes.len());
+        }
         self.bytes.extend(data);
         if !matches!(self.kind, StreamKind::Datagrams(_)) {
             self.readable_length = self.bytes.len();

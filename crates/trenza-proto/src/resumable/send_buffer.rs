@@ -91,7 +91,12 @@ impl SendBuffer {
             .end
             .saturating_sub(self.sent_position.max(self.start()));
         let own_capacity = INITIAL_WINDOW.saturating_sub(self.bytes.len() as u64);
-        let capacity = own_capacity.max(self.budget.get_send_capacity());
+        let capacity = match own_capacity >= MAX_UNSENT_BYTES {
+            true => own_capacity,
+            false => (self.budget.get_send_capacity())
+                .min(self.budget.get_total_send_capacity())
+                .max(own_capacity),
+        };
         capacity.min(MAX_UNSENT_BYTES.saturating_sub(unsent_length)) as usize
     }
 
@@ -102,7 +107,7 @@ impl SendBuffer {
     }
 
     pub fn append(&mut self, data: &[u8]) {
-        self.budget.add_send_bytes(data.len());
+        (self.budget).record_send_length(self.bytes.len(), self.bytes.len() + data.len());
         self.bytes.extend(data);
         self.end += data.len() as u64;
         self.discard_before(self.confirmed_position);
@@ -136,7 +141,7 @@ impl SendBuffer {
         let length = offset.min(self.end).saturating_sub(self.start()) as usize;
         if length > 0 {
             self.bytes.drain(..length);
-            self.budget.release_send_bytes(length);
+            (self.budget).record_send_length(self.bytes.len() + length, self.bytes.len());
             release_spare_capacity(&mut self.bytes);
         }
     }
@@ -151,6 +156,6 @@ impl SendBuffer {
 
 impl Drop for SendBuffer {
     fn drop(&mut self) {
-        self.budget.release_send_bytes(self.bytes.len());
+        self.budget.record_send_length(self.bytes.len(), 0);
     }
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::budget::TotalBudget;
 use super::{
     Attach, Budget, BudgetLimits, Counters, Rejection, ResumableId, SessionId, Stats, StreamKind,
 };
@@ -16,7 +17,7 @@ use crate::{Class, Instant};
 /// A session without streams is forgotten if another process of its owner asks for one this much later.
 const STALE_SESSION_AGE: Duration = Duration::from_secs(3600);
 
-/// The limits of each owner.
+/// The limits of each owner, and of all together.
 #[derive(Clone, Copy, Debug)]
 #[non_exhaustive]
 pub struct SessionLimits {
@@ -25,8 +26,12 @@ pub struct SessionLimits {
     /// Beyond this number, a new stream is rejected.
     pub max_streams: usize,
     /// What the byte streams of one class share, and likewise its datagram streams. All share one
-    /// hedge rate.
+    /// hedge rate. Each session may use an eighth of each size, whatever the others hold.
     pub budget: BudgetLimits,
+    /// Bytes by which the receive windows of all owners may grow, beyond 192 KiB for each session.
+    pub total_receive_bytes: u64,
+    /// Unconfirmed bytes of all owners, beyond 64 KiB for each stream, above which writers wait.
+    pub total_send_bytes: u64,
 }
 
 impl Default for SessionLimits {
@@ -35,6 +40,8 @@ impl Default for SessionLimits {
             max_sessions: 1024,
             max_streams: 8192,
             budget: BudgetLimits::default(),
+            total_receive_bytes: 768 << 20,
+            total_send_bytes: 256 << 20,
         }
     }
 }
@@ -53,6 +60,7 @@ pub enum Admission<'a, T> {
 pub struct SessionTable<T> {
     limits: SessionLimits,
     counters: Arc<Counters>,
+    total: Arc<TotalBudget>,
     owners: HashMap<String, Owner<T>>,
 }
 
@@ -68,6 +76,31 @@ struct Session<T> {
     last_use: Instant,
     used_numbers: RangeSet,
     streams: BTreeMap<u64, T>,
+    /// Its parts of [`Owner::budgets`], each created at its first use.
+    budgets: [[Option<Arc<Budget>>; 2]; Class::ALL.len()],
+}
+
+impl<T> Session<T> {
+    fn new(now: Instant, process: u64, used_numbers: RangeSet) -> Self {
+        Self {
+            process,
+            last_use: now,
+            used_numbers,
+            streams: BTreeMap::new(),
+            budgets: Default::default(),
+        }
+    }
+
+    fn select_budget(
+        &mut self,
+        owner_budgets: &[[Arc<Budget>; 2]],
+        class: Class,
+        kind: StreamKind,
+    ) -> Arc<Budget> {
+        let (row, column) = find_budget_index(class, kind);
+        let create_budget = || Arc::new(owner_budgets[row][column].create_session_budget());
+        Arc::clone(self.budgets[row][column].get_or_insert_with(create_budget))
+    }
 }
 
 impl<T> SessionTable<T> {
@@ -76,6 +109,10 @@ impl<T> SessionTable<T> {
         Self {
             limits,
             counters: Arc::default(),
+            total: Arc::new(TotalBudget::new(
+                limits.total_receive_bytes,
+                limits.total_send_bytes,
+            )),
             owners: HashMap::new(),
         }
     }
@@ -118,18 +155,12 @@ impl<T> SessionTable<T> {
                 .ok_or(Rejection::LimitReached)?;
             sessions.remove(&oldest);
         }
-        let session = Session {
-            process,
-            last_use: now,
-            used_numbers: RangeSet::default(),
-            streams: BTreeMap::new(),
-        };
-        sessions.insert(random_id, session);
+        sessions.insert(random_id, Session::new(now, process, RangeSet::default()));
         Ok(random_id)
     }
 
     /// Finds the stream of `owner` that `attach` names. If its number is unused, creates it with the
-    /// owner's budget for `class` and its kind.
+    /// session's budget for `class` and its kind.
     pub fn admit_attachment(
         &mut self,
         now: Instant,
@@ -169,7 +200,7 @@ impl<T> SessionTable<T> {
             return Err(Rejection::LimitReached);
         }
         owner.stream_count += 1;
-        let stream = create_stream(select_budget(&owner.budgets, class, attach.kind));
+        let stream = create_stream(session.select_budget(&owner.budgets, class, attach.kind));
         Ok(Admission::New(
             session.streams.entry(id.number).or_insert(stream),
         ))
@@ -214,13 +245,15 @@ impl<T> SessionTable<T> {
             Owner {
                 sessions: BTreeMap::new(),
                 stream_count: 0,
-                budgets: from_fn(|_| from_fn(|_| Arc::new(budget.create_sibling()))),
+                budgets: from_fn(|_| from_fn(|_| Arc::new(budget.create_sibling(&self.total)))),
             }
         })
     }
 }
 
-fn select_budget(budgets: &[[Arc<Budget>; 2]], class: Class, kind: StreamKind) -> Arc<Budget> {
-    let has_datagrams = matches!(kind, StreamKind::Datagrams(_));
-    Arc::clone(&budgets[class as usize][usize::from(has_datagrams)])
+fn find_budget_index(class: Class, kind: StreamKind) -> (usize, usize) {
+    (
+        class.index(),
+        matches!(kind, StreamKind::Datagrams(_)).into(),
+    )
 }

@@ -42,6 +42,32 @@ fn only_streams_of_one_class_and_kind_share_a_budget() {
 }
 
 #[test]
+fn writers_of_all_owners_wait_at_the_total_limit() {
+    let mut limits = SessionLimits::default();
+    limits.total_send_bytes = 0;
+    let traffic = [100, 5_000_000].map(|message_length| Traffic {
+        start: Network::new(0).now,
+        interval: Duration::from_secs(1),
+        message_length,
+        message_count: 1,
+        content_seed: 0,
+    });
+    let [free_age, limited_age] = [SessionLimits::default(), limits].map(|limits| {
+        let mut testbed = Testbed::new(Network::new(0), StreamKind::Bytes, Hedging::Off, traffic);
+        let session = testbed.applications[CLIENT][0].stream.id().session;
+        testbed.table = SessionTable::new(limits);
+        (testbed
+            .table
+            .issue_session(testbed.network.now, OWNER, 0, None, session))
+        .unwrap();
+        testbed.run_for(Duration::from_secs(60));
+        assert!(testbed.stores[CLIENT].has_clean_end);
+        testbed.stores[CLIENT].worst_age
+    });
+    assert!(limited_age > 2 * free_age, "{limited_age:?}, {free_age:?}");
+}
+
+#[test]
 fn a_stream_buffers_a_datagram_although_another_has_exhausted_their_budget() {
     let (attach, budget) = (
         build_attach(get_id(0, 0), DATAGRAMS),

@@ -28,7 +28,12 @@ pub fn replace_acceptor(testbed: &mut Testbed) {
         let bytes = postcard::to_vec(&application.stream.take_snapshot(now)).unwrap();
         let snapshot: StreamSnapshot = postcard::from_bytes_exact(&bytes).unwrap();
         check_partial_snapshot(&application.stream, now);
-        let budget = (testbed.table).get_budget(OWNER, Class::Standard, snapshot.kind());
+        let budget = (testbed.table).get_budget(
+            OWNER,
+            snapshot.id().session,
+            Class::Standard,
+            snapshot.kind(),
+        );
         application.stream = Stream::restore(now, &snapshot, budget, Duration::default).unwrap();
         assert_eq!(application.stream.take_snapshot(now), snapshot);
         if !application.stream.is_drained() {

@@ -135,7 +135,12 @@ impl Acceptor {
     ) -> Result<RestoredStream, InvalidSnapshot> {
         let (snapshot, now) = (&saved.snapshot, read_clock());
         let age = read_boot_time().saturating_sub(saved.boot_time);
-        let budget = (self.table.lock()).get_budget(owner, self.class, snapshot.kind());
+        let budget = (self.table.lock()).get_budget(
+            owner,
+            snapshot.id().session,
+            self.class,
+            snapshot.kind(),
+        );
         let driver = Driver::new(Stream::restore(
             now - age,
             snapshot,

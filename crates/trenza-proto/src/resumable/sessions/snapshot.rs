@@ -1,11 +1,10 @@
 //! Converts a table's sessions to their [`SessionSnapshot`]s, and back.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Session, SessionTable, select_budget};
+use super::{Session, SessionTable, find_budget_index};
 use crate::range_set::RangeSet;
-use crate::resumable::{Budget, ResumableId, SessionSnapshot, StreamKind};
+use crate::resumable::{Budget, ResumableId, SessionId, SessionSnapshot, StreamKind};
 use crate::{Class, Instant};
 
 impl<T> SessionTable<T> {
@@ -27,19 +26,25 @@ impl<T> SessionTable<T> {
         for range in &snapshot.used_numbers {
             used_numbers.insert(range.clone());
         }
-        let session = Session {
-            process: snapshot.process,
-            last_use: now,
-            used_numbers,
-            streams: BTreeMap::new(),
-        };
+        let session = Session::new(now, snapshot.process, used_numbers);
         let sessions = &mut self.find_or_add_owner(&snapshot.owner).sessions;
         sessions.entry(snapshot.id).or_insert(session);
     }
 
-    /// The budget of the streams of `owner` that have `class` and `kind`.
-    pub fn get_budget(&mut self, owner: &str, class: Class, kind: StreamKind) -> Arc<Budget> {
-        select_budget(&self.find_or_add_owner(owner).budgets, class, kind)
+    /// The budget of the streams of `session` that have `class` and `kind`.
+    pub fn get_budget(
+        &mut self,
+        owner: &str,
+        session: SessionId,
+        class: Class,
+        kind: StreamKind,
+    ) -> Arc<Budget> {
+        let owner = self.find_or_add_owner(owner);
+        let (row, column) = find_budget_index(class, kind);
+        match owner.sessions.get_mut(&session) {
+            Some(session) => session.select_budget(&owner.budgets, class, kind),
+            None => Arc::clone(&owner.budgets[row][column]),
+        }
     }
 
     /// Adds a restored stream. One that has ended may have outlived its session, and is then left out.
