@@ -29,6 +29,7 @@ use tracing::{error, info};
 use trenza::resumable::{Acceptor, AcceptorConfig};
 use trenza::{Endpoint, EndpointError, ServerConfig};
 use trenza_forward::service::{Services, Vehicle};
+use trenza_linux::allocator::release_memory_periodically;
 use trenza_linux::boot_id::read_boot_id;
 use trenza_linux::exec::{Inheritance, Signal, SignalQueue};
 use trenza_proto::tls::{PeerRoles, PeerVerifier};
@@ -170,6 +171,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         connection::serve(Arc::clone(&handler_shared), connection)
     })?;
     start_list_delivery(endpoint.clone());
+    tokio::spawn(release_memory_periodically(endpoint.list_worker_runtimes()));
     monitor_credentials(
         &endpoint,
         &config.tls,

@@ -22,6 +22,7 @@ use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::{CredentialSource, Credentials, Endpoint, PeerIdentity, PeerRoles, ServerConfig};
 use trenza_forward::service::Services;
+use trenza_linux::allocator::release_memory_periodically;
 use trenza_upload::{UploadReceiver, start_store_query};
 use trenza_wire::status::{CredentialStatus, EventList, GatewayStatus, ServiceStatus, Status};
 use trenza_wire::upload::Manifest;
@@ -158,6 +159,7 @@ async fn serve(
             config.upload_store.as_ref(),
             &config.state_directory,
             &store_claims,
+            server_config.limits.max_buffered_bytes,
         ),
         closed_connections: ClosedConnections::open(&config.state_directory),
         reloads: watch::Sender::default(),
@@ -174,6 +176,7 @@ async fn serve(
     })?;
     tokio::spawn(publish_credentials(endpoint.watch_credentials(), publisher));
     tokio::spawn(monitor_connectors(endpoint.clone(), connector_channels));
+    tokio::spawn(release_memory_periodically(endpoint.list_worker_runtimes()));
     node.cluster.start(&endpoint);
     (certificates.start(&endpoint, node.cluster.wait_for_first_polls())).await;
     monitor_credentials(

@@ -10,6 +10,7 @@
     reason = "only the programs of this workspace use the crate"
 )]
 
+mod admission;
 mod block;
 mod counters;
 mod error;

@@ -15,6 +15,7 @@ use tracing::{debug, info, warn};
 use trenza_wire::protocol::{Stream, write_message};
 use trenza_wire::status::{NodeStatus, UploadStatus};
 
+use super::admission::UploadAdmission;
 use super::name::validate_file;
 use super::sender_check::{SenderCheck, confirm_vehicle, wait_for_other_sender};
 use super::store::{Store, StoreClaims, StoreLocation, record_state_origin};
@@ -33,6 +34,7 @@ pub struct UploadReceiver {
     /// The error says why the configured store cannot work in this process.
     store: Option<Result<Store, String>>,
     counters: UploadCounters,
+    admission: UploadAdmission,
     window_slots: Semaphore,
     /// The files that are being received, with the IDs of their connections. Each further attempt notifies.
     active_files: Mutex<HashMap<(u64, Manifest), Arc<Notify>>>,
@@ -44,6 +46,7 @@ impl UploadReceiver {
         location: Option<&StoreLocation>,
         state_directory: &Path,
         claims: &Arc<StoreClaims>,
+        max_buffered_bytes: u64,
     ) -> Self {
         let has_directory = matches!(location, Some(StoreLocation::Directory(_)));
         record_state_origin(state_directory, has_directory);
@@ -55,6 +58,7 @@ impl UploadReceiver {
         Self {
             store,
             counters: UploadCounters::default(),
+            admission: UploadAdmission::new(max_buffered_bytes),
             window_slots: Semaphore::new(GROWING_WINDOW_COUNT),
             active_files: Mutex::default(),
         }
@@ -69,6 +73,7 @@ impl UploadReceiver {
             Err(error) => Some(error.clone()),
         });
         UploadStatus {
+            waiting_count: self.admission.count_waiting_uploads(),
             store_error,
             store_unverified: has_directory && nodes.len() > 1 && answered_count == 1,
             ..self.counters.take_snapshot()
@@ -149,6 +154,12 @@ impl UploadReceiver {
         .map_err(SaveError::Interrupted)?;
         // An attempt that waited during a pause takes no slot until its vehicle has answered.
         let pause_guard = stream.receive.connection().create_pause_guard();
+        let connection_id = stream.receive.connection().id();
+        let permit = tokio::select! {
+            biased;
+            permit = self.admission.admit_upload(connection_id, manifest) => permit,
+            error = stream.receive.failed() => return Err(SaveError::Interrupted(error.into())),
+        };
         confirm_vehicle(&pause_guard)
             .await
             .map_err(SaveError::Interrupted)?;
@@ -158,6 +169,9 @@ impl UploadReceiver {
             stream.receive.disable_window_growth();
         }
         let (transfer, content_sender, progress) = Transfer::new();
+        if store.reads_in_bursts() {
+            content_sender.disable_chunk_extension();
+        }
         stream.receive.set_sink(&content_sender);
         let (sender_check, check_requests) = SenderCheck::new();
         let mut attempt = pin!(store.spawn_attempt(vehicle, manifest, transfer, sender_check)?);
@@ -207,8 +221,18 @@ impl UploadReceiver {
                 () = watch_sender => attempt.await,
             }
         };
+        // The completion of a large file takes the store's own slots, so the next file may begin.
+        let mut permit_progress = progress.clone();
+        let hold_permit = attempt_end.run_until_cancelled(async move {
+            let _permit = permit;
+            while (permit_progress.wait_for_report().await)
+                .is_ok_and(|saved_bytes| saved_bytes < manifest.size)
+            {}
+            // A small file has no reports, and their channel closes only with its attempt.
+        });
         tokio::join!(
             run_attempt,
+            hold_permit,
             report_progress(&mut stream.send, progress, manifest.size, &attempt_end)
         )
         .0

@@ -63,6 +63,7 @@ struct ChunkBuffer {
     offset: u64,
     length: u64,
     start_time: Instant,
+    extends_chunks: bool,
 }
 
 impl Transfer {
@@ -82,6 +83,7 @@ impl Transfer {
                 offset: 0,
                 length: 0,
                 start_time: Instant::now(),
+                extends_chunks: true,
             }),
         };
         (transfer, Arc::new(sender), Progress(progress))
@@ -123,6 +125,11 @@ impl Transfer {
 }
 
 impl ContentSender {
+    /// For a store that collects whole parts itself, for which longer chunks would only take memory.
+    pub fn disable_chunk_extension(&self) {
+        self.buffer.lock().unwrap().extends_chunks = false;
+    }
+
     /// Passes `length` bytes to the store, from `reader` or as its sink. If the sink takes the last
     /// byte, this keeps waiting for `reader`.
     pub async fn send_content(
@@ -182,7 +189,7 @@ impl ChunkBuffer {
         offset == self.length
             || offset.is_multiple_of(PART_LENGTH)
             || (offset.is_multiple_of(CHUNK_LENGTH)
-                && (duration > MIN_CHUNK_DURATION || is_store_behind()))
+                && (!self.extends_chunks || duration > MIN_CHUNK_DURATION || is_store_behind()))
             || (offset.is_multiple_of(CHUNK_LENGTH / 2) && duration > MAX_HALF_CHUNK_DURATION)
             || duration > MAX_CHUNK_DURATION
     }

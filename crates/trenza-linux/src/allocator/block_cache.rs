@@ -10,6 +10,8 @@ use std::ptr;
 use mimalloc::MiMalloc;
 use trenza_proto::prefetch::prefetch_bytes;
 
+use super::release::record_resize;
+
 /// A page of a stream's buffer.
 const MAX_SIZE: usize = 2048;
 const ALIGNMENT: usize = 16;
@@ -63,17 +65,26 @@ impl FreeLists {
         }
         length < limit
     }
-}
 
-impl Drop for FreeLists {
-    fn drop(&mut self) {
+    fn free_all_blocks(&self) {
         for class in (ALIGNMENT..=MAX_SIZE).step_by(ALIGNMENT).map(SizeClass) {
             while let Some(block) = self.pop(class) {
+                record_resize(class.0, 0);
                 // SAFETY: mimalloc allocated the block with this layout.
                 unsafe { MiMalloc.dealloc(block, class.to_layout()) };
             }
         }
     }
+}
+
+impl Drop for FreeLists {
+    fn drop(&mut self) {
+        self.free_all_blocks();
+    }
+}
+
+pub(super) fn flush_thread_cache() {
+    let _ = FREE_LISTS.try_with(FreeLists::free_all_blocks);
 }
 
 /// A block size. There are four for each power of two, as in mimalloc, so rounding wastes nothing more.
@@ -100,8 +111,11 @@ impl SizeClass {
     pub fn allocate_block(self) -> *mut u8 {
         match FREE_LISTS.try_with(|lists| lists.pop(self)) {
             Ok(Some(block)) => block,
-            // SAFETY: the size is not zero.
-            _ => unsafe { MiMalloc.alloc(self.to_layout()) },
+            _ => {
+                record_resize(0, self.0);
+                // SAFETY: the size is not zero.
+                unsafe { MiMalloc.alloc(self.to_layout()) }
+            }
         }
     }
 
@@ -115,6 +129,7 @@ impl SizeClass {
                 FREE_LISTS.try_with(|lists| lists.push(self, block)),
                 Ok(true)
             ) {
+                record_resize(self.0, 0);
                 MiMalloc.dealloc(block, self.to_layout());
             }
         }

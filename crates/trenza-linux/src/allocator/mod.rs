@@ -1,6 +1,7 @@
 //! The programs' memory allocator.
 
 mod block_cache;
+mod release;
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::ffi::c_long;
@@ -11,6 +12,8 @@ use mimalloc::MiMalloc;
 use mimalloc::sys::mi_option_purge_delay;
 
 use block_cache::SizeClass;
+pub use release::release_memory_periodically;
+use release::{record_resize, release_free_memory};
 
 /// For each of these size classes and each thread, mimalloc keeps 512 KiB that huge pages make
 /// resident. A table that grows passes through all of them.
@@ -41,12 +44,7 @@ impl PurgeGuard {
 
 impl Drop for PurgeGuard {
     fn drop(&mut self) {
-        mimalloc::collect(true);
-        // SAFETY: the call has no precondition.
-        #[cfg(target_env = "gnu")]
-        unsafe {
-            libc::malloc_trim(0);
-        }
+        release_free_memory();
         let (count, delay) = &mut *PURGE_STATE.lock().unwrap();
         *count -= 1;
         if *count == 0 {
@@ -63,6 +61,17 @@ enum Source {
     System,
 }
 
+impl Source {
+    /// The cache counts its blocks only when it takes them from mimalloc, or returns them.
+    #[inline]
+    fn record_resize(self, previous_size: usize, size: usize) -> Self {
+        if !matches!(self, Self::Cache(_)) {
+            record_resize(previous_size, size);
+        }
+        self
+    }
+}
+
 #[inline]
 fn select_source(layout: Layout) -> Source {
     match SizeClass::for_layout(layout) {
@@ -76,7 +85,7 @@ fn select_source(layout: Layout) -> Source {
 unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        match select_source(layout) {
+        match select_source(layout).record_resize(0, layout.size()) {
             Source::Cache(class) => class.allocate_block(),
             Source::MiMalloc => unsafe { MiMalloc.alloc(layout) },
             Source::System => unsafe { System.alloc(layout) },
@@ -85,8 +94,11 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        match select_source(layout) {
-            Source::Cache(class) => unsafe { MiMalloc.alloc_zeroed(class.to_layout()) },
+        match select_source(layout).record_resize(0, layout.size()) {
+            Source::Cache(class) => {
+                record_resize(0, class.to_layout().size());
+                unsafe { MiMalloc.alloc_zeroed(class.to_layout()) }
+            }
             Source::MiMalloc => unsafe { MiMalloc.alloc_zeroed(layout) },
             Source::System => unsafe { System.alloc_zeroed(layout) },
         }
@@ -94,7 +106,7 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        match select_source(layout) {
+        match select_source(layout).record_resize(layout.size(), 0) {
             Source::Cache(class) => unsafe { class.free_block(pointer) },
             Source::MiMalloc => unsafe { MiMalloc.dealloc(pointer, layout) },
             Source::System => unsafe { System.dealloc(pointer, layout) },
@@ -107,9 +119,11 @@ unsafe impl GlobalAlloc for Allocator {
         match (select_source(layout), select_source(new_layout)) {
             (Source::Cache(old), Source::Cache(new)) if old == new => pointer,
             (Source::MiMalloc, Source::MiMalloc) => unsafe {
+                record_resize(layout.size(), new_size);
                 MiMalloc.realloc(pointer, layout, new_size)
             },
             (Source::System, Source::System) => unsafe {
+                record_resize(layout.size(), new_size);
                 System.realloc(pointer, layout, new_size)
             },
             _ => unsafe {

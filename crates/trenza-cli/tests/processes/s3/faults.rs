@@ -21,10 +21,16 @@ fn start_with_mock<F: Future<Output = Response> + Send + 'static>(
     request_timeout: Duration,
     respond: impl Fn(Method, String) -> F + Copy + Send + Sync + 'static,
 ) -> (Testbed, Runtime) {
-    let (mut testbed, runtime) = (
-        create_clean_testbed(1, vehicle_count, 200),
-        Runtime::new().unwrap(),
-    );
+    let testbed = create_clean_testbed(1, vehicle_count, 200);
+    start_testbed_with_mock(testbed, request_timeout, respond)
+}
+
+fn start_testbed_with_mock<F: Future<Output = Response> + Send + 'static>(
+    mut testbed: Testbed,
+    request_timeout: Duration,
+    respond: impl Fn(Method, String) -> F + Copy + Send + Sync + 'static,
+) -> (Testbed, Runtime) {
+    let runtime = Runtime::new().unwrap();
     let listener = runtime
         .block_on(tokio::net::TcpListener::bind((testbed.ip(), 0)))
         .unwrap();
@@ -213,6 +219,46 @@ fn comparisons_share_the_part_limit_of_the_node() {
     wait_until("the reads", || READ_COUNT.load(Relaxed) >= MAX_READ_COUNT);
     std::thread::sleep(Duration::from_secs(2));
     assert_eq!(READ_COUNT.load(Relaxed), MAX_READ_COUNT);
+}
+
+#[test]
+fn a_store_that_takes_no_part_bounds_what_the_gateway_receives() {
+    const UPLOAD_COUNT: usize = 24;
+    /// One for each vehicle, and four for a quarter of `max_buffered_bytes`.
+    const RUNNING_COUNT: usize = 3 + 4;
+    /// Each of them has 2.5 MiB, and the node 64 extra parts.
+    const MAX_BYTES: usize = RUNNING_COUNT * 5 * MIB / 2 + 64 * MIB;
+    let mut testbed = create_clean_testbed(1, 3, 200);
+    let limits = toml::toml! { limits = { max_buffered_bytes = (16 * MIB as i64) } };
+    testbed.gateways[0].merge_config(limits).unwrap();
+    let (mut testbed, _server) =
+        start_testbed_with_mock(testbed, 10 * DEFAULT_TIMEOUT, |method, _| async move {
+            match method {
+                Method::HEAD => StatusCode::NOT_FOUND.into_response(),
+                Method::GET => "<ListBucketResult></ListBucketResult>".into_response(),
+                _ => std::future::pending().await,
+            }
+        });
+    (testbed.agents[1..].iter_mut()).for_each(|agent| agent.start().unwrap());
+    let start_upload =
+        |index: usize| Upload::start(&testbed, index % 3, &index.to_string(), 20 * MIB).unwrap();
+    let _uploads: Vec<_> = (0..UPLOAD_COUNT).map(start_upload).collect();
+    let gateway = &testbed.gateways[0];
+    wait_for_status(gateway, "/uploads/active_count", UPLOAD_COUNT);
+    wait_until("the extra parts", || get_received_bytes(gateway) > 64 * MIB);
+    std::thread::sleep(Duration::from_secs(3));
+    // Packets have headers, and grown windows may hold 1.25 times `max_buffered_bytes`.
+    let received_bytes = get_received_bytes(gateway);
+    println!("received_bytes = {received_bytes}");
+    assert!(
+        received_bytes < MAX_BYTES + 24 * MIB,
+        "{received_bytes} bytes"
+    );
+    wait_for_status(
+        gateway,
+        "/uploads/waiting_count",
+        UPLOAD_COUNT - RUNNING_COUNT,
+    );
 }
 
 #[test]
