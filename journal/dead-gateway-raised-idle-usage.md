@@ -4,6 +4,10 @@
 
 **How it shows.** After the crash of a vehicle's preferred gateway, its two idle modems carried data at 5,800 MB a month at first. After 400 s it was 940 to 1,400 MB, instead of 630.
 
-**Cause.** By reading: the vehicle first keeps notifying the dead gateway, and `endpoint/rebalance.rs` then dials it without a backoff.
+**Cause.** The vehicle dialled the dead gateway every 3 s to tell it of the abandoned connections, and later every 10 to 40 s to return to it. Each dial sent about 5 kB of Initial packets.
 
-**Open.** `idle_usage_with_dead_gateway` measures the first minute, and is expected to fail.
+**Fix.** After one such dial without an answer, the later ones send echo requests of 50 bytes, and start a handshake at the reply (`endpoint/dial/presence.rs`). A backoff would have delayed the return, which is promised within 45 s.
+
+**Cost.** That handshake starts one round trip later. A server that ignores echo requests is dialled every 30 minutes; release 0.5 answers them.
+
+**Tests.** `dead_gateway_keeps_an_idle_vehicle_within_its_monthly_budgets_and_is_found_at_its_return`, and `idle_usage_with_dead_gateway` with the programs.

@@ -10,7 +10,7 @@ These are the failing seeds from 1 to 120, in simulation:
 
 So seed 21 of the first and seed 12 of the second became expected failures, and six others became regression tests.
 
-**The second is a regression, and is not fixed.** A library program dials 75 connections over 256 kbit/s and 479 ms, while its only modem stalls for 12 s and a gateway crashes twice.
+**The second was a regression, and has since been [fixed](handshakes-of-expiring-dials.md).** A library program dials 75 connections over 256 kbit/s and 479 ms, while its only modem stalls for 12 s and a gateway crashes twice.
 On the failing seeds, the last one to three connections deliver about a second after the checker's limit, which is 26.5 s after the stall's end. With the new search for a gateway alone, 11 seeds fail, and with the faster return from an outage too, 15.
 Switching off the search's echo rounds and three of its other rules left 20 of 200 failing, against 27 with them and 4 before, so most of the cause is not traced.
 Both changes stay, because they shorten the feed's own stalls, and the agent opens one connection for each forward instead of one for each flow.

@@ -205,6 +205,7 @@ impl Client {
         };
         let (now, links) = (core.context.now, &core.context.links);
         self.directory.record_handshake(now, winner.route);
+        self.dials.absences.record_handshake(gateway);
         self.dials.refusals.record_success(winner.route.remote);
         let time = core
             .connections

@@ -4,6 +4,7 @@
 //! others wait for it, and then use the link that won, a few at a time and in order of class.
 
 mod attempt;
+mod presence;
 mod refusals;
 mod routes;
 mod window;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use self::presence::Absences;
 use self::refusals::Refusals;
 use self::window::DialWindow;
 use super::client::Client;
@@ -93,6 +95,7 @@ pub(super) struct Dials {
     window: DialWindow,
     pacer: MovePacer,
     pub(super) refusals: Refusals,
+    pub(super) absences: Absences,
     /// From the latest handshake, in seconds since 1970, until the endpoint's owner takes it.
     confirmed_time: Option<u64>,
 }
@@ -163,6 +166,33 @@ impl Dials {
     /// Removes the oldest dial of `class` that has no handshake. The caller supplies its connection.
     pub(super) fn take_waiting(&mut self, class: Class) -> Option<DialId> {
         self.waiting[class.index()].pop_front().map(|dial| dial.id)
+    }
+
+    /// Gives the handshakes of the `expired` dial to the next that would repeat them. The oldest dials start first, so
+    /// a queue that is longer than the connect timeout would otherwise spend a slow link on handshakes that are aborted.
+    fn pass_attempts_on(&mut self, core: &Core, expired: &mut Dial) {
+        let is_working = |attempt: &Attempt| core.is_answering(attempt.gateway);
+        if !expired.follows_primary() || !expired.attempts.iter().any(is_working) {
+            return;
+        }
+        let queue = &mut self.waiting[expired.class.index()];
+        let index = queue
+            .iter()
+            .position(|dial| dial.deadline > core.context.now);
+        if let Some(mut successor) = index.and_then(|index| queue.remove(index)) {
+            successor.attempts = std::mem::take(&mut expired.attempts);
+            successor.next_attempt_time = expired.next_attempt_time;
+            self.active.push(successor);
+        }
+    }
+
+    /// An absent gateway has replied. The dial that has asked it gets the time for a handshake.
+    pub(super) fn retry_periodic(&mut self, now: Instant) {
+        let is_waiting = |dial: &&mut Dial| dial.purpose.is_periodic() && dial.attempts.is_empty();
+        for dial in self.active.iter_mut().filter(is_waiting) {
+            dial.next_attempt_time = now;
+            dial.deadline = dial.deadline.max(now + QUEUE_TIMEOUT);
+        }
     }
 
     /// The set of routes has changed.
@@ -309,7 +339,8 @@ impl Client {
             .dials
             .active
             .extract_if(.., |dial| dial.deadline <= now);
-        for dial in Vec::from_iter(expired) {
+        for mut dial in Vec::from_iter(expired) {
+            self.dials.pass_attempts_on(core, &mut dial);
             if !matches!(
                 dial.purpose,
                 Purpose::Notification | Purpose::AddressCheck(_)

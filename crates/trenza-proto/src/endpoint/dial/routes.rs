@@ -88,10 +88,28 @@ impl Client {
         gateways
     }
 
+    /// The targets of the dial at `position`, without the absent ones. Those get an echo request instead.
+    fn list_present_targets(&mut self, core: &mut Core, position: usize) -> Gateways {
+        let mut gateways = self.list_targets(core, &self.dials.active[position]);
+        gateways.retain(|gateway| {
+            let dial = &self.dials.active[position];
+            if !dial.purpose.is_periodic()
+                || (self.dials.absences).permits_attempt(core, dial.id, *gateway)
+            {
+                return true;
+            }
+            let routes = self.list_routes(core, dial, *gateway).into_iter();
+            let routes = Vec::from_iter(routes.map(|(_, route)| route));
+            self.dials.absences.request_echo(core, *gateway, &routes);
+            false
+        });
+        gateways
+    }
+
     /// Starts the next attempts of a dial. Returns how long to wait for them.
     pub(super) fn start_next_stage(&mut self, core: &mut Core, position: usize) -> Duration {
+        let gateways = self.list_present_targets(core, position).into_iter();
         let dial = &self.dials.active[position];
-        let gateways = self.list_targets(core, dial).into_iter();
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
         // One lost Initial packet does not move the dial to another gateway, because connections to one
@@ -107,6 +125,9 @@ impl Client {
         let Some((gateway, routes)) = next.filter(|(_, routes)| !routes.is_empty()) else {
             return STAGE_DELAY;
         };
+        if dial.purpose.is_periodic() {
+            (self.dials.absences).record_attempt(core.context.now, dial.id, gateway);
+        }
         let stage = routes[0].0;
         let count = if matches!(stage, Stage::Healthy(_)) {
             1

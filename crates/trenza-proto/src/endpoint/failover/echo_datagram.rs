@@ -52,7 +52,10 @@ impl Endpoint {
         let now = self.core.context.now;
         match (&mut self.role, padding) {
             (Role::Client(client), []) => {
-                if !self.core.accept_probe_answer(route, nonce, false) {
+                if client.dials.absences.handle_echo_reply(route, nonce) {
+                    client.dials.retry_periodic(now);
+                    client.request_advance();
+                } else if !self.core.accept_probe_answer(route, nonce, false) {
                     client.handle_echo_reply(now, route, nonce);
                 }
             }
