@@ -13,7 +13,7 @@ use crate::crypto::{TokenKey, derive_key};
 use crate::keyed_map::{HashKey, KeyedMap};
 use crate::link::{LinkId, Links, PeerId, ProbeNonce};
 use crate::memory_budget::MemoryBudget;
-use crate::overload::{Load, OverloadController};
+use crate::overload::{Load, OverloadController, RttSample};
 use crate::packet_space::{AckGroups, SentPacket};
 use crate::wire::ResetToken;
 use crate::{
@@ -130,14 +130,18 @@ impl EndpointContext {
         self.now = self.now.max(now);
     }
 
-    /// Passes a link's latest RTT sample to the worker's measurement.
-    pub(crate) fn record_overload_sample(&mut self, link: LinkId) {
+    /// Passes a link's latest RTT sample to the worker's measurement, with the `outbound_delay` of `RttSample`.
+    pub(crate) fn record_overload_sample(&mut self, link: LinkId, outbound_delay: Option<u32>) {
         if self.side == Side::Server
             && let Some(link) = self.links.get_mut(link)
             && !link.policy().backup
         {
-            let (rtt, total_bytes) = (link.rtt.latest(), link.sent_bytes() + link.received_bytes());
-            (self.overload).record_rtt(self.now, &mut link.meter, rtt, total_bytes);
+            let sample = RttSample {
+                rtt: link.rtt.latest(),
+                outbound_delay,
+            };
+            let total_bytes = link.sent_bytes() + link.received_bytes();
+            (self.overload).record_rtt(self.now, &mut link.meter, sample, total_bytes);
             self.update_overload_limits();
         }
     }

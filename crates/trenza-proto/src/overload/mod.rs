@@ -25,8 +25,8 @@ pub(crate) use self::limits::MIN_BULK_RATE;
 use self::limits::{Limits, MAX_BULK_RATE, Round};
 pub(crate) use self::load::Load;
 use self::rebindings::RebindingMeter;
-pub(crate) use self::upstream::LinkMeter;
 use self::upstream::UpstreamMeter;
+pub(crate) use self::upstream::{LinkMeter, RttSample};
 use crate::Instant;
 
 /// Fewer clients cause no reconnect storm, and their congestion controllers keep the queue short.
@@ -110,15 +110,15 @@ impl OverloadController {
         }
     }
 
-    /// Records an `rtt` sample of a link that has carried `total_bytes` so far.
+    /// Records a `sample` of a link that has carried `total_bytes` so far.
     pub(crate) fn record_rtt(
         &mut self,
         now: Instant,
         link: &mut LinkMeter,
-        rtt: Duration,
+        sample: RttSample,
         total_bytes: u64,
     ) {
-        self.upstream.record_sample(now, link, rtt, total_bytes);
+        self.upstream.record_sample(now, link, sample, total_bytes);
     }
 
     pub(crate) fn is_queue_delayed(&self, queue: InputQueue) -> bool {

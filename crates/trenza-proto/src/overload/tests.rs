@@ -26,6 +26,10 @@ struct Worker {
     input: InputSample,
     /// Handshakes wait, and use their whole rate.
     has_storm: bool,
+    /// That of the clients' receive times, if they send any.
+    clock_offset: Option<u32>,
+    /// Whether half of a delay is on the way to the client.
+    is_symmetric: bool,
 }
 
 impl Worker {
@@ -51,7 +55,14 @@ impl Worker {
                 let (link, total_bytes) = &mut self.links[index];
                 *total_bytes += rate / ROUNDS_PER_SECOND;
                 let rtt = BASE_RTT + DELAY * u32::from(is_delayed(index));
-                (self.overload).record_rtt(self.now + MILLISECOND, link, rtt, *total_bytes);
+                let outbound_delay = (self.clock_offset).map(|offset| {
+                    offset.wrapping_add((rtt / 2).as_micros() as u32 * u32::from(self.is_symmetric))
+                });
+                let sample = RttSample {
+                    rtt,
+                    outbound_delay,
+                };
+                (self.overload).record_rtt(self.now + MILLISECOND, link, sample, *total_bytes);
             }
             for _ in 0..MIN_ROUND_DURATION.as_millis() {
                 self.read_input(self.input);
@@ -194,6 +205,23 @@ fn longer_route_for_all_clients_leaves_uploads_a_third_of_their_rate() {
         assert!(worker.get_upload_rate(0) > UPLOAD_RATE / 3);
     }
     assert_eq!(worker.get_report(0), None);
+}
+
+#[test]
+fn only_a_delay_on_the_way_to_the_host_is_reported() {
+    for (clock_offset, is_symmetric) in [(0, true), (u32::MAX - 20_000, true), (7, false)] {
+        let mut worker = Worker::start(CLIENT_COUNT);
+        (worker.clock_offset, worker.is_symmetric) = (Some(clock_offset), is_symmetric);
+        worker.run_rounds(ROUNDS_PER_SECOND, |_| false);
+        for _ in 0..5 * ROUNDS_PER_SECOND {
+            worker.run_rounds(2, |_| true);
+            assert_eq!(
+                worker.get_report(0).is_none(),
+                is_symmetric,
+                "{clock_offset}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Infers a queue in front of the host, such as a software switch's, which no socket can measure.
 //!
 //! Such a queue raises the RTT of most links at once, including links that are too quiet to cause a
-//! queue themselves. The result is only an estimate, so it never applies to a link without a delay.
+//! queue themselves. It delays only their packets to the host, unlike a longer route or jitter.
+//! The result is only an estimate, so it never applies to a link without a delay.
 
 use std::time::Duration;
 
@@ -17,11 +18,19 @@ const MAX_QUIET_RATE: u64 = 24_000;
 const RTT_GROWTH_DIVISOR: u32 = 200;
 const MIN_RATE_PERIOD: Duration = Duration::from_millis(20);
 
+#[derive(Clone, Copy)]
+pub(crate) struct RttSample {
+    pub(crate) rtt: Duration,
+    /// The microseconds to the client plus its clock's offset, modulo 2^32, if it sends receive times.
+    pub(crate) outbound_delay: Option<u32>,
+}
+
 /// Server: one link's part in the estimate. It passes to the link that a NAT rebinds this one to, whose
 /// first samples include the queue that the rebinding causes.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct LinkMeter {
     unloaded_rtt: Option<Duration>,
+    unloaded_outbound_delay: Option<u32>,
     sample_time: Instant,
     sampled_bytes: u64,
     /// When the link last had a delay, or was rebound.
@@ -35,6 +44,20 @@ impl LinkMeter {
             delay_time: now,
             ..self
         }
+    }
+
+    /// By how much the way to the client exceeds its unloaded delay, `period` after the previous sample.
+    fn measure_outbound_rise(&mut self, sample: RttSample, period: Duration) -> Duration {
+        let Some(delay) = sample.outbound_delay else {
+            return Duration::ZERO;
+        };
+        let unloaded_delay = self.unloaded_outbound_delay.unwrap_or(delay);
+        let rise = Duration::from_micros(delay.wrapping_sub(unloaded_delay).into());
+        // A fall wraps around. It and a step of the client's clock both exceed the RTT.
+        let rise =
+            rise.saturating_sub(period / (2 * RTT_GROWTH_DIVISOR)) * u32::from(rise < sample.rtt);
+        self.unloaded_outbound_delay = Some(delay.wrapping_sub(rise.as_micros() as u32));
+        rise
     }
 }
 
@@ -56,12 +79,12 @@ pub(super) struct UpstreamMeter {
 }
 
 impl UpstreamMeter {
-    /// Counts a link's first `rtt` sample in each round. The link has carried `total_bytes` so far.
+    /// Counts a link's first `sample` in each round. The link has carried `total_bytes` so far.
     pub(super) fn record_sample(
         &mut self,
         now: Instant,
         link: &mut LinkMeter,
-        rtt: Duration,
+        sample: RttSample,
         total_bytes: u64,
     ) {
         if link.sample_time > self.start_time {
@@ -70,12 +93,14 @@ impl UpstreamMeter {
         let period = now - std::mem::replace(&mut link.sample_time, now);
         let byte_count = total_bytes - std::mem::replace(&mut link.sampled_bytes, total_bytes);
         let rate = (byte_count as f64 / period.max(MIN_RATE_PERIOD).as_secs_f64()) as u64;
+        let rtt = sample.rtt;
         let unloaded_rtt = match link.unloaded_rtt {
             Some(previous) => rtt.min(previous + period / RTT_GROWTH_DIVISOR),
             // Links that begin in the queue would otherwise hide it.
             None => rtt.checked_sub(self.delay).unwrap_or(rtt),
         };
-        let delay = rtt - unloaded_rtt;
+        let delay =
+            (rtt - unloaded_rtt).saturating_sub(2 * link.measure_outbound_rise(sample, period));
         link.unloaded_rtt = Some(unloaded_rtt);
         if delay > MAX_LINK_DELAY / 2 {
             link.delay_time = now;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tracing::trace;
 
 use super::{LossDetector, SendQueues};
+use crate::congestion::encode_timestamp;
 use crate::context::EndpointContext;
 use crate::link::{Link, LinkHealth, LinkId};
 use crate::packet_space::{SentFrames, SentPacket};
@@ -105,7 +106,9 @@ impl<'a> PathRecovery<'a> {
         if has_sample {
             link.rtt
                 .update(now, now - sent_time, delay.min(self.owner.max_ack_delay));
-            context.record_overload_sample(self.link_id);
+            let outbound_delay =
+                (ack.receive_time).map(|time| time.wrapping_sub(encode_timestamp(sent_time)));
+            context.record_overload_sample(self.link_id, outbound_delay);
         }
         context.links.update_health(now, self.link_id, |health| {
             if proves_link {
