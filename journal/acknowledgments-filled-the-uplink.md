@@ -7,4 +7,4 @@ On a busy host the download reached only 31 Mbit/s, and the age 1 to 3 s. The te
 
 **Cause.** By reading: one unpaced acknowledgment for ten packets (`packet_space/received.rs`) fills the uplink, and the feed's controller yields to that queue.
 
-**Open.** `feed_beside_download_on_slow_uplink` is expected to fail.
+**Fix.** See [acknowledgments on a slow uplink](acknowledgments-on-a-slow-uplink.md).

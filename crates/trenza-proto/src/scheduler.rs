@@ -118,7 +118,7 @@ impl Ranking {
             let Some((link_id, link)) = path.link_id().zip(path.get_link(links)) else {
                 continue;
             };
-            if !path.policy().backup && link.is_slow_and_silent(now) {
+            if !path.policy().backup && link.is_too_silent_for(now, class) {
                 backup_rtt_limit = backup_rtt_limit.max(
                     link.rtt
                         .smoothed()

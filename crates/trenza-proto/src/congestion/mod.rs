@@ -358,6 +358,13 @@ impl Congestion {
             .on_untimed_ack(now, received_bytes);
     }
 
+    /// Precedes `on_ack_end` with an RTT sample. `large_packet_count` is the wrapping total that the link has received.
+    pub(crate) fn record_return_load(&mut self, large_packet_count: u16) {
+        if let AnyController::Model(model) = &mut self.controller {
+            model.record_return_load(large_packet_count);
+        }
+    }
+
     /// Updates the controller after the packets of one ACK frame or loss timer, or after a path
     /// validation that gave an RTT sample.
     pub fn on_ack_end(&mut self, now: Instant, rtt: &RttEstimator, has_rtt_sample: bool) {

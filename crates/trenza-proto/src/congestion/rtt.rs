@@ -62,6 +62,11 @@ impl RttEstimator {
                 .measure_excess(now, send_time, timestamp, self.latest);
     }
 
+    /// The part of the latest sample that is known to be queueing or jitter on the way back.
+    pub(crate) fn get_return_queue(&self) -> Duration {
+        Duration::try_from_secs_f32(self.return_excess).unwrap_or_default()
+    }
+
     /// The moving average.
     pub fn smoothed(&self) -> Duration {
         self.smoothed

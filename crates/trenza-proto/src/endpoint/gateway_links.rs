@@ -348,8 +348,7 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
     let has_regular_link = context.links.list_peer_links(gateway).any(|link| {
         !link.policy().backup && link.is_working() && !link.is_slow_and_silent(context.now)
     });
-    let is_primary =
-        |link: &Link| link.policy().is_unrestricted() && link.health.state() == LinkHealth::Healthy;
+    let is_primary = |link: &Link| context.links.can_replace_others(link);
     let primary = ids
         .iter()
         .filter_map(|id| {

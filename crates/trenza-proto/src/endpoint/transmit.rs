@@ -176,7 +176,7 @@ impl Core {
             })?;
         }
         // Realtime data may pass the pacer, and so may a lower class whose minimum share comes first.
-        let is_waiting = |class: &Class| link.queue.waiter_count(*class) > 0;
+        let is_waiting = |class: &Class| link.has_ready_waiter(now, *class);
         let first_class = Class::ALL
             .into_iter()
             .find(is_waiting)
@@ -186,9 +186,10 @@ impl Core {
         let send_time = modems.defer_send_time(context, id, send_time);
         let link = context.links.get_mut(id)?;
         let rate = link.congestion.rate();
+        let next_class = (link.queue).next_class(|class| link.has_ready_waiter(now, class));
         let next_class = match link.restart_limiter.has_feed_priority(now) {
-            true => link.queue.next_class().map(|_| first_class),
-            false => link.queue.next_class(),
+            true => next_class.map(|_| first_class),
+            false => next_class,
         };
         link.set_busy(now, next_class.is_some());
         let Some(class) = next_class.filter(|_| send_time <= now && may_send) else {
@@ -198,6 +199,7 @@ impl Core {
             let send_time = next_class.map_or(Instant::NEVER, |_| send_time);
             (link.congestion).on_waiting(send_time, link.queue.carries_realtime(now));
             let deadline = send_time
+                .min(link.get_slice_deadline(now))
                 .min(stall_probe_time)
                 .min(probe_time)
                 .min(link.validation.get_deferral_end())
@@ -205,8 +207,8 @@ impl Core {
             timers.arm(now, TimerOwner::Link(id), &mut link.timer, deadline);
             return None;
         };
-        let handle = link.queue.pop(class);
-        let fair_limit = if link.queue.next_class().is_some() {
+        let handle = link.pop_waiter(now, class);
+        let fair_limit = if link.queue.next_class(|_| true).is_some() {
             SHARED_TURN_SEGMENTS
         } else {
             usize::MAX

@@ -23,6 +23,7 @@ mod reordering;
 mod reservation;
 mod standing_delay;
 mod table;
+mod time_slice;
 mod undersized;
 mod validation;
 
@@ -64,11 +65,17 @@ const MAX_RTT_MARGIN: Duration = Duration::from_millis(150);
 /// With a longer RTT, a backup is used before the link is declared failed, because that takes too long.
 pub(crate) const SLOW_VERDICT_RTT: Duration = Duration::from_millis(120);
 const SLOW_VERDICT_PERIOD: Duration = Duration::from_secs(2);
+/// `bulk` waits this long for a slow link's next acknowledgment, which leaves half of the recovery bound.
+const MIN_BULK_SILENCE: Duration = Duration::from_millis(500);
+/// A geostationary satellite's route is shorter.
+const MAX_ROUTE_RTT: Duration = Duration::from_millis(800);
 /// With a longer RTT, the stall timeouts would exceed the recovery bound of a link with a short RTT.
 const MAX_UNCONFIRMED_RTT: Duration = Duration::from_millis(300);
 /// A link that carries padded packets is validated within this time of its first answer.
 const MAX_VALIDATION_TIME: Duration = Duration::from_secs(5);
 const MEASURED_BYTES: u64 = 50_000;
+/// Longer packets belong to transfers and handshakes, which build queues.
+const MAX_SMALL_PACKET: usize = 1000;
 
 /// Time after which an immediately acknowledged packet is overdue (RFC 9002 section 6.2.1).
 pub(crate) fn compute_probe_timeout(rtt: &RttEstimator) -> Duration {
@@ -99,6 +106,7 @@ pub(crate) struct Link {
     pub(crate) reachability: Reachability,
     pub(crate) reordering: Reordering,
     pub(crate) queue: SendQueue,
+    time_slices: time_slice::TimeSlices,
     pub(crate) stall_probes: ProbeQueue,
     pub(crate) restart_limiter: RestartRateLimiter,
     reservation: reservation::Reservation,
@@ -123,6 +131,8 @@ pub(crate) struct Link {
     last_handshake_time: Option<Instant>,
     sent_bytes: u64,
     received_bytes: u64,
+    /// The received packets of over `MAX_SMALL_PACKET` bytes. It wraps.
+    large_packet_count: u16,
     is_ready: bool,
     is_changed: bool,
     needs_path_update: bool,
@@ -152,6 +162,7 @@ impl Link {
             reachability: Reachability::new(now),
             reordering: Reordering::default(),
             queue: SendQueue::default(),
+            time_slices: Default::default(),
             stall_probes: ProbeQueue::default(),
             restart_limiter: RestartRateLimiter::default(),
             members: Members::default(),
@@ -170,6 +181,7 @@ impl Link {
             last_handshake_time: None,
             sent_bytes: 0,
             received_bytes: 0,
+            large_packet_count: 0,
             ack_arrivals: Default::default(),
             timer: TimerState::default(),
             is_ready: false,
@@ -320,6 +332,17 @@ impl Link {
             && now - self.health.unhealthy_since() < SLOW_VERDICT_PERIOD
     }
 
+    /// Whether `class` cannot await the verdict on this link. For `bulk`, a silence that random loss explains is too short.
+    pub(crate) fn is_too_silent_for(&self, now: Instant, class: Class) -> bool {
+        self.is_slow_and_silent(now)
+            && (class != Class::Bulk || now - self.health.last_progress() >= MIN_BULK_SILENCE)
+    }
+
+    /// The RTT without queues. The minimum follows another sender's lasting queue, which may also precede the link.
+    pub(crate) fn get_route_rtt(&self) -> Duration {
+        self.rtt.min().min(self.least_rtt).min(MAX_ROUTE_RTT)
+    }
+
     /// Records whether the challenge that was answered had 1,200 bytes.
     pub(crate) fn set_mtu_validated(&mut self, is_validated: bool) {
         self.validation.set_mtu_validated(is_validated);
@@ -380,6 +403,13 @@ impl Link {
             .on_packet_acknowledged(now, packet.size, queue, self.rtt.min());
     }
 
+    /// Adds the peer's receive `timestamp` of the packet that gave the latest RTT sample.
+    pub(crate) fn record_receive_time(&mut self, now: Instant, send_time: Instant, timestamp: u32) {
+        self.rtt.add_receive_time(now, send_time, timestamp);
+        self.record_return_queue(now);
+        self.congestion.record_return_load(self.large_packet_count);
+    }
+
     /// The latest RTT, with a cap in case it shows a queue and not a longer route.
     pub(crate) fn get_current_rtt(&self) -> Duration {
         self.rtt
@@ -401,6 +431,8 @@ impl Link {
     /// Returns true if the time of the next probe may have moved earlier.
     pub(crate) fn on_packet_received(&mut self, now: Instant, length: usize) -> bool {
         self.received_bytes += length as u64;
+        self.large_packet_count =
+            (self.large_packet_count).wrapping_add((length > MAX_SMALL_PACKET).into());
         self.health
             .on_received(now, || compute_probe_timeout(&self.rtt))
     }

@@ -34,6 +34,8 @@ struct ClassQueue {
     backlog: u64,
     credit: u32,
     short_credit: ShortCredit,
+    /// Turns are time slices, for which a short backlog that passed the others would not pay.
+    is_sliced: bool,
     /// Bytes sent, decaying over `LOAD_PERIOD`.
     recent_bytes: f32,
     /// Since when the class has had a waiter whenever the link could send.
@@ -55,7 +57,7 @@ impl SendQueue {
         // A waiter that needs under half of the mean number of packets goes first, within that share.
         let is_short = u64::from(backlog) <= MAX_SHORT_BACKLOG
             && 2 * PACKET_LENGTH.max(backlog.into()) * (queue.waiters.len() as u64) < queue.backlog;
-        if is_short && queue.short_credit.is_available() {
+        if is_short && !queue.is_sliced && queue.short_credit.is_available() {
             queue
                 .short_credit
                 .spend(u64::from(backlog).clamp(MIN_QUANTUM, PACKET_LENGTH));
@@ -66,22 +68,41 @@ impl SendQueue {
         queue.backlog += u64::from(backlog);
     }
 
-    /// The class whose turn it is.
-    pub(crate) fn next_class(&self) -> Option<Class> {
+    /// The class whose turn it is, among those that have a waiter that `is_ready`.
+    pub(crate) fn next_class(&self, is_ready: impl Fn(Class) -> bool) -> Option<Class> {
         let mut waiting = Class::ALL
             .into_iter()
-            .filter(|class| self.waiter_count(*class) > 0);
+            .filter(|class| self.waiter_count(*class) > 0 && is_ready(*class));
         let first = waiting.next()?;
         waiting
             .find(|class| self.classes[class.index()].credit >= CREDIT_THRESHOLD)
             .or(Some(first))
     }
 
-    pub(crate) fn pop(&mut self, class: Class) -> Option<ConnectionHandle> {
+    /// The index of the first waiter of `class` whose connection and backlog satisfy `predicate`.
+    pub(super) fn find_waiter(
+        &self,
+        class: Class,
+        predicate: impl Fn(ConnectionHandle, u32) -> bool,
+    ) -> Option<usize> {
+        let mut waiters = self.classes[class.index()].waiters.iter();
+        waiters.position(|(connection, backlog)| predicate(*connection, *backlog))
+    }
+
+    pub(super) fn set_sliced(&mut self, class: Class, is_sliced: bool) {
+        self.classes[class.index()].is_sliced = is_sliced;
+    }
+
+    /// Returns the waiter's connection and backlog.
+    pub(super) fn remove_waiter(
+        &mut self,
+        class: Class,
+        index: usize,
+    ) -> Option<(ConnectionHandle, u32)> {
         let queue = &mut self.classes[class.index()];
-        let (connection, backlog) = queue.waiters.pop_front()?;
+        let (connection, backlog) = queue.waiters.remove(index)?;
         queue.backlog -= u64::from(backlog);
-        Some(connection)
+        Some((connection, backlog))
     }
 
     /// Accounts for `length` bytes of `class` on a link of `rate` bytes per second.
@@ -190,7 +211,7 @@ mod tests {
             for slot in 0..long_count {
                 // Each packet is followed by the arrival of a new short backlog.
                 loop {
-                    let sender = queue.pop(class).unwrap().slot;
+                    let sender = queue.remove_waiter(class, 0).unwrap().0.slot;
                     let length = if sender == slot { 1200 } else { short_length };
                     queue.on_sent(Instant::ZERO, class, length, 1 << 20, Duration::ZERO);
                     queue.push(class, create_handle(u32::MAX), short_length as u64);
@@ -215,7 +236,7 @@ mod tests {
         let mut count_video_packets = |(time_ms, rtt_ms)| {
             let now = Instant::ZERO + Duration::from_millis(time_ms);
             let classes = std::iter::repeat_with(|| {
-                let class = queue.next_class().unwrap();
+                let class = queue.next_class(|_| true).unwrap();
                 queue.on_sent(now, class, 1200, 20_000, Duration::from_millis(rtt_ms));
                 class
             });

@@ -38,7 +38,7 @@ pub(super) fn admit_choices(
     // The failure of a slow link takes too long to confirm, so its silence suspends its preference.
     let is_answering = |choice: &&Choice| {
         choice.cost == earliest.cost
-            || (links.get(choice.link)).is_some_and(|link| !link.is_slow_and_silent(now))
+            || (links.get(choice.link)).is_some_and(|link| !link.is_too_silent_for(now, class))
     };
     let costs = choices.iter().filter(regular).filter(is_answering);
     let preferred_cost = costs.map(|choice| choice.cost).min()?;
@@ -99,7 +99,7 @@ fn delay_overflow_choices(now: Instant, links: &Links, class: Class, choices: &m
     for choice in choices.iter_mut().filter(|choice| choice.is_overflow) {
         let margin = AGE_MARGIN * costs.partition_point(|cost| *cost <= choice.cost) as u32;
         // A cheap link with a long route suffices while it has no queue.
-        let arrival = choice.arrival.max(link.rtt.min() / 2);
+        let arrival = choice.arrival.max(link.get_route_rtt() / 2);
         // Waiting never ranks a dearer path first, which would leave the preferred one idle.
         let earliest = (arrival + margin).min(preferred.arrival + Duration::from_nanos(1));
         choice.arrival = (arrival + margin.saturating_sub(waiting_time)).max(earliest);

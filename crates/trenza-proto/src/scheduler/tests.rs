@@ -14,7 +14,10 @@ fn request_turns(fixture: &mut Fixture, class: Class) -> Vec<usize> {
 /// Writes one packet in a turn of the path at `index`.
 fn write_packet(fixture: &mut Fixture, index: usize, class: Class) -> ConnectionStats {
     let link = fixture.get_path(index).link_id().unwrap();
-    fixture.get_link(index).queue.pop(class).unwrap();
+    fixture
+        .get_link(index)
+        .pop_waiter(Instant::ZERO, class)
+        .unwrap();
     fixture.run_scheduler(|scheduler, context| {
         let turn = scheduler.take_turn(context, link, class).unwrap();
         let plan = scheduler.plan_packet(context, &turn, 1200);

@@ -39,7 +39,7 @@ impl StallRecovery<'_> {
                     is_in_flight,
                     is_spare,
                     link.get_stall_rtt(),
-                    unsent_timeout,
+                    unsent_timeout + link.get_slice_wait(self.now, class),
                 )
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
         });

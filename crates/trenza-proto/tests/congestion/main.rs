@@ -61,6 +61,22 @@ fn does_not_mistake_jitter_for_a_queue() {
 }
 
 #[test]
+fn fills_a_link_whose_jitter_exceeds_its_rtt() {
+    check_group("large jitter", |outcome| {
+        outcome.utilization > 0.6 && outcome.get_delay_quantile(0.95) < 200.0
+    });
+    check_group("end of jitter", |outcome| {
+        outcome.utilization > 0.97 && outcome.get_delay_quantile(0.999) < 8.0
+    });
+}
+
+#[test]
+#[should_panic(expected = "extreme jitter 10M 50ms j500, seed")]
+fn known_issue_fills_a_link_with_half_a_second_of_jitter() {
+    check_group("extreme jitter", |outcome| outcome.utilization > 0.6);
+}
+
+#[test]
 fn starts_with_a_small_overshoot() {
     // The longest delay is that of the first packet, which waits for the handshake.
     check_group("start 10M", |outcome| {

@@ -11,6 +11,7 @@ mod capacity;
 mod competition;
 mod drain;
 mod floor;
+mod jitter;
 mod lead;
 mod loss;
 mod queue;
@@ -31,6 +32,7 @@ use baseline::{Baseline, BaselineChange, Delay};
 use capacity::Capacity;
 use competition::Competition;
 use drain::Drain;
+use jitter::{Jitter, Sample};
 use loss::LossLimit;
 use queue::QueueModel;
 use restart_check::{Arrival, RestartCheck};
@@ -90,6 +92,7 @@ struct SavedPath {
 #[derive(Clone, Debug)]
 pub(super) struct Model {
     baseline: Baseline,
+    jitter: Jitter,
     capacity: Capacity,
     queue: QueueModel,
     target: Target,
@@ -120,6 +123,7 @@ impl Model {
     pub fn new(now: Instant, may_compete: bool) -> Self {
         Self {
             baseline: Baseline::default(),
+            jitter: Jitter::default(),
             capacity: Capacity::new(INITIAL_WINDOW / INITIAL_RTT),
             queue: QueueModel::new(now, 0),
             target: Target::new(now),
@@ -199,6 +203,10 @@ impl Model {
             true => self.timer_delay = TimerDelay::default(),
             false => self.timer_delay.set_wake_time(wake_time),
         }
+    }
+
+    pub fn record_return_load(&mut self, large_packet_count: u16) {
+        self.jitter.record_return_load(large_packet_count);
     }
 
     pub fn get_restart(&self) -> Restart {
@@ -447,8 +455,13 @@ impl Controller for Model {
             let target = self.target.compute(&self.baseline);
             self.window.compute_delay_margin(&self.baseline, target)
         };
-        self.window.add_rtt_sample(feedback, rtt, max_rise);
-        let rtt = (rtt - feedback.return_excess).max(MIN_RTT);
+        let sample = Sample {
+            rtt: (rtt - feedback.return_excess).max(MIN_RTT),
+            return_excess: feedback.return_excess,
+        };
+        let Sample { rtt, return_excess } = self.jitter.filter_sample(feedback.now, sample);
+        self.window
+            .add_rtt_sample(feedback.now, rtt + return_excess, return_excess, max_rise);
         self.confirm_path(feedback.now, rtt, acknowledged_bytes > 0.0);
         if let Some(packet) = feedback.batch.newest_acknowledged
             && packet.time >= self.resume_time

@@ -113,13 +113,11 @@ impl Window {
 
     /// A rise of `rtt` by more than `max_rise` may be this sender's queue after a fall of the rate. It
     /// extends the ACK timeout only if a packet that was sent after the rise has it too.
-    pub fn add_rtt_sample(&mut self, feedback: &Feedback, rtt: f32, max_rise: f32) {
-        let now = feedback.now;
+    pub fn add_rtt_sample(&mut self, now: Instant, rtt: f32, return_excess: f32, max_rise: f32) {
         let elapsed = count_seconds(std::mem::replace(&mut self.last_sample_time, now), now);
         let max_excess =
             (self.return_excess + RETURN_EXCESS_GROWTH * elapsed).max(MAX_RETURN_JITTER);
-        self.return_excess = feedback
-            .return_excess
+        self.return_excess = return_excess
             .min(max_excess)
             .max(RETURN_EXCESS_DECAY * self.return_excess);
         let rise_time = *self.rise_time.get_or_insert(now);

@@ -52,6 +52,18 @@ pub(crate) struct ActivityMeter {
     has_rebinding: [bool; 2],
 }
 
+impl Links {
+    /// Whether `link` is regular and healthy, and permits every class that a working regular link to its peer does.
+    pub(crate) fn can_replace_others(&self, link: &Link) -> bool {
+        let others = (self.list_peer_links(link.peer()))
+            .filter(|other| !other.policy().backup && other.is_working());
+        let mut classes = others.flat_map(|other| other.policy().classes.iter());
+        !link.policy().backup
+            && link.health.state() == LinkHealth::Healthy
+            && classes.all(|class| link.policy().classes.contains(class))
+    }
+}
+
 impl ActivityMeter {
     /// Probes the standby gateway at the end of the next period, unless that has shown it the new address.
     pub(crate) fn record_rebinding(&mut self) {
@@ -78,9 +90,7 @@ impl ActivityMeter {
             .map(|link| link.sent_bytes() + link.received_bytes())
             .sum();
         let has_spare_link = links.list_peer_links(primary).any(|link| {
-            link.probe_role() == ProbeRole::Secondary
-                && link.policy() == Default::default()
-                && link.health.state() == LinkHealth::Healthy
+            link.probe_role() == ProbeRole::Secondary && links.can_replace_others(link)
         });
         let [has_new_rebinding, needs_probe] = self.has_rebinding;
         self.has_rebinding = [false, has_new_rebinding];

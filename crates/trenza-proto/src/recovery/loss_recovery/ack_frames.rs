@@ -65,7 +65,7 @@ impl LossRecovery<'_> {
             if let Some(time) = ack.receive_time.filter(|_| has_sample)
                 && let Some(link) = context.links.get_mut(link_id)
             {
-                link.rtt.add_receive_time(now, newest.info.time, time);
+                link.record_receive_time(now, newest.info.time, time);
             }
             self.cancel_spurious_retransmissions(context, index, newest, ack.frame.largest);
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use trenza_emulator::RebindMode;
-use trenza_proto::{Class, InterfaceId, LinkHealth};
+use trenza_proto::{Class, ClassSet, InterfaceConfig, InterfaceId, LinkHealth};
 
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
 use crate::network::{Network, Pair, Setup, build_link, milliseconds};
@@ -13,18 +13,24 @@ const HOURS_PER_MONTH: u64 = 30 * 24;
 
 /// Two modems, a satellite link, three gateways, and a connection of each class.
 fn start_vehicle(loss_percent: f64) -> (Network, Pair) {
+    start_vehicle_with_policy(loss_percent, InterfaceConfig::default())
+}
+
+/// The same with a `policy` of both modems.
+fn start_vehicle_with_policy(loss_percent: f64, policy: InterfaceConfig) -> (Network, Pair) {
     let links = [(10_000, 40), (8000, 70), (256, 650)];
     let mut setup = Setup::new(
         links.map(|(rate, rtt)| build_link(rate, rtt, loss_percent)),
         3,
         1,
     );
+    setup.client.interfaces[..2].fill(policy);
     setup.client.interfaces[2].backup = true;
     let mut network = setup.start();
-    let [pair, ..] = Class::ALL.map(|class| network.connect(class));
+    let pairs = Vec::from_iter(policy.classes.iter().map(|class| network.connect(class)));
     network.connect_standby();
     network.run_for(Duration::from_secs(180));
-    (network, pair)
+    (network, pairs[0])
 }
 
 /// The bytes of all links with their IP and UDP headers, and the satellite link's without them.
@@ -41,17 +47,56 @@ fn count_bytes(network: &Network) -> [u64; 2] {
 }
 
 fn check_monthly_budgets(loss_percent: f64) {
-    let (mut network, _) = start_vehicle(loss_percent);
-    let start = count_bytes(&network);
-    network.run_for(Duration::from_secs(3600));
-    let end = count_bytes(&network);
-    let [total_mb, payload_mb] =
-        [0, 1].map(|index| (end[index] - start[index]) * HOURS_PER_MONTH / 1_000_000);
-    // Headers add 50 to 70% to the satellite link's payload. The agent's reports need 15 MB.
-    let (modem_mb, satellite_mb) = (total_mb - payload_mb * 15 / 10 + 15, payload_mb * 17 / 10);
+    let [modem_mb, satellite_mb] = measure_monthly_usage(&mut start_vehicle(loss_percent).0);
     assert!(
         modem_mb < 700 && satellite_mb < 30,
         "over the monthly budget at {loss_percent}% loss: modems {modem_mb} MB, satellite {satellite_mb} MB"
+    );
+}
+
+/// The megabytes of the modems and of the satellite link, at the rate of the next hour.
+fn measure_monthly_usage(network: &mut Network) -> [u64; 2] {
+    let start = count_bytes(network);
+    network.run_for(Duration::from_secs(3600));
+    let end = count_bytes(network);
+    let [total_mb, payload_mb] =
+        [0, 1].map(|index| (end[index] - start[index]) * HOURS_PER_MONTH / 1_000_000);
+    // Headers add 50 to 70% to the satellite link's payload. The agent's reports need 15 MB.
+    [total_mb - payload_mb * 15 / 10 + 15, payload_mb * 17 / 10]
+}
+
+#[test]
+fn costs_and_class_limits_keep_an_idle_vehicle_within_its_monthly_budgets() {
+    for classes in [ClassSet::ALL, [Class::Realtime].into_iter().collect()] {
+        let policy = InterfaceConfig {
+            backup: false,
+            classes,
+            cost: 1,
+        };
+        let usage_mb = measure_monthly_usage(&mut start_vehicle_with_policy(0.0, policy).0);
+        assert!(
+            usage_mb[0] < 700 && usage_mb[1] < 30,
+            "{classes:?}: {usage_mb:?}"
+        );
+    }
+}
+
+#[test]
+fn dead_gateway_keeps_an_idle_vehicle_within_its_monthly_budgets_and_is_found_at_its_return() {
+    let (mut network, pair) = start_vehicle(0.0);
+    network.borrow_client(pair.client).set_movable(true);
+    network.nodes[pair.server.node].workers.clear();
+    network.run_for(Duration::from_secs(10));
+    let replacement = network.connect(Class::Realtime);
+    network.borrow_client(replacement.client).set_movable(true);
+    network.connect_standby();
+    let usage_mb = measure_monthly_usage(&mut network);
+    assert!(usage_mb[0] < 700 && usage_mb[1] < 30, "{usage_mb:?}");
+    network.restart_node(pair.server.node);
+    network.run_for(Duration::from_secs(50));
+    assert_eq!(
+        network.connect(Class::Realtime).server.node,
+        pair.server.node
     );
 }
 
