@@ -99,8 +99,10 @@ impl UpstreamMeter {
             // Links that begin in the queue would otherwise hide it.
             None => rtt.checked_sub(self.delay).unwrap_or(rtt),
         };
-        let delay =
-            (rtt - unloaded_rtt).saturating_sub(2 * link.measure_outbound_rise(sample, period));
+        // A smaller rise alone gives no verdict, and subtracting it would hide the start of a queue.
+        let symmetric_rise = 2 * link.measure_outbound_rise(sample, period);
+        let route_delay = symmetric_rise * u32::from(symmetric_rise > MAX_LINK_DELAY);
+        let delay = (rtt - unloaded_rtt).saturating_sub(route_delay);
         link.unloaded_rtt = Some(unloaded_rtt);
         if delay > MAX_LINK_DELAY / 2 {
             link.delay_time = now;
