@@ -76,7 +76,7 @@ The second run also had a later build of the programs, and starting all 240 took
 ## Where the time goes at a site's crash
 
 In `site_faults.toml`, the connector is overdue after 0.29 to 0.31 s, and the vehicle changes after 0.57 to 0.65 s, since its probe must also find another gateway. The first read follows at up to 0.95 s,
-or 1.13 s on an overloaded host, against a bound of 1.09. Only each flow's last segment is repeated, so TCP must first repair the others. Repeating every unconfirmed `realtime` segment should save those round trips, and is not built.
+or 1.13 s on an overloaded host, against a bound of 1.09. Only each flow's last segment was repeated then, so TCP first had to repair the others. Now [every unconfirmed `realtime` segment](tunnel-segment-copies.md) is.
 
 ## A flow's first packet while only `realtime` passes
 

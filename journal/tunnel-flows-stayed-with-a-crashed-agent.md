@@ -8,6 +8,8 @@
 
 **Fix.** An agent's first notice to a connector unbinds its networks' flows from all earlier streams. Inferring the crash from a stalled stream was not built, because a barred class looks the same.
 
-**Cost.** None. What the dead streams already hold is still left to TCP.
+The [copies](tunnel-segment-copies.md) of the segments in those streams move too. Without that, a TCP feed still waited 3.2 s, and with it 0.02 s.
 
-**Test.** `a_flow_leaves_the_streams_of_a_crashed_vehicle_at_its_return`.
+**Cost.** None.
+
+**Test.** `a_flow_leaves_the_streams_of_a_crashed_vehicle_at_its_return`, `the_segments_in_a_crashed_vehicles_streams_arrive_at_its_return`.

@@ -1,10 +1,15 @@
-# A connector's upgrade discards the tunnel's packets
+# A connector's upgrade discarded the tunnel's packets
 
 **Found by** independent checks of the tunnel, by models.
 
-**How it shows.** After an upgrade 2 s into a vehicle's outage, TCP feeds from the backend waited 6 s once an outage of 10 s had ended, and over 15 s after one of 16 s. Without an outage, three upgrades in 12 s lost 6 to 12% of the datagrams to a vehicle, and the backend's new connections got `EHOSTUNREACH`.
+**How it showed.** After an upgrade 2 s into a vehicle's outage, TCP feeds from the backend waited 6 s once an outage of 10 s had ended, and over 15 s after one of 16 s. Without an outage, three upgrades in 12 s lost 6 to 12% of the datagrams to a vehicle, and the backend's new connections got `EHOSTUNREACH`.
 
-**Cause.** By reading: the upgrade resets the tunnel's streams (`connector/connection.rs`). The segments that the connector held are lost, and until the vehicle has a new stream, the connector rejects its packets. So TCP waits for its next retransmission.
-The vehicle's own segments [continue on another stream](tunnel-idle-stream-took-packets.md).
+**Cause.** The upgrade reset the tunnel's streams, and closed the device's queues with the packets of its pause. Until the vehicle had a new stream, the connector rejected its packets.
 
-**Open.** `tunnel_feed_after_upgrade_in_outage` and `tunnel_datagrams_at_upgrade` are expected to fail.
+**Fix.** The next program inherits the streams, all queues of the device, and the hub's state: each flow's stream, the held packets, the RTT, the stalled classes, and the certificates that are not saved yet. It reads the device only once it has the streams.
+They take packets at once, but their tasks still start on the worker of their first attachment. Draining the old queues into new ones was not built, since it would reorder packets and lose those that arrive before the close.
+
+**Cost.** The tunnel's backlogs now count towards the 256 MiB above which an upgrade is refused. A connector with fewer `workers` keeps its former number of queues until a restart. Fragments of a datagram that the pause splits are lost.
+Release 0.5 passes none of this state, so the upgrade from it still resets the streams.
+
+**Test.** `an_upgrade_changes_no_packet_and_no_stream`, `tunnel_datagrams_at_upgrade`, `tunnel_feed_after_upgrade_in_outage`, `tunnel_flows_at_upgrades_that_change_workers`.

@@ -18,6 +18,6 @@ have to be copied in the pause, the upgrade is refused.
 
 The same case now pauses for 0.28 s.
 
-**Cost.** The state has format 2, so a downgrade to 0.5 needs a restart. An upgrade from 0.5 still has the long pause. The `execve` frees the old memory, which remains proportional to it.
+**Cost.** The state has a new format, so a downgrade to 0.5 needs a restart. An upgrade from 0.5 still has the long pause. The `execve` frees the old memory, which remains proportional to it.
 
 **Tests.** `the_state_that_is_written_in_the_pause_omits_the_backlogs`, and `check_partial_snapshot` in `streams_are_exact_through_upgrades_in_random_schedules`.

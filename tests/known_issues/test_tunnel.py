@@ -1,4 +1,4 @@
-"""Open bugs of the IP tunnel."""
+"""Open bugs and regression checks of the IP tunnel."""
 
 import os
 
@@ -7,10 +7,13 @@ from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("tunnel.check_tunnel_feed_after_upgrade_in_outage", "the feeds wait for TCP's next retransmission"),
-    create_check("tunnel.check_tunnel_segment_after_long_outage", "an expiry discards all segments of over 75 s"),
-    create_check("tunnel.check_tunnel_datagrams_at_upgrade", "the upgrade resets the tunnel's streams"),
-    create_check("tunnel.check_tunnel_requests_opened_in_outage", "the queued SYN lengthens TCP's retransmission timeout"),
+    create_check("tunnel.check_tunnel_uplink_feed_after_agent_restart", "the sender has backed off, and the new agent has none of its segments"),
+    create_regression("tunnel.check_tunnel_feed_after_upgrade_in_outage"),
+    create_regression("tunnel.check_tunnel_segment_after_long_outage"),
+    create_regression("tunnel.check_tunnel_datagrams_at_upgrade"),
+    create_regression("tunnel.check_tunnel_flows_at_upgrades_that_change_workers"),
+    create_regression("tunnel.check_tunnel_feeds_after_agent_restart"),
+    create_regression("tunnel.check_tunnel_requests_opened_in_outage"),
     create_regression("tunnel.check_tunnel_feed_at_partition_after_crash"),
     create_regression("tunnel.check_tunnel_connector_behind_one_gateway"),
     create_regression("tunnel.check_tunnel_connectors_with_two_addresses"),

@@ -129,6 +129,8 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     };
     let services = Services::new(&config.state_directory, config.listen.port());
     let instance = (predecessor.as_ref()).map_or_else(rand::random, |(_, each)| each.instance);
+    let inherited_queues = (predecessor.as_mut())
+        .map(|(inheritance, snapshot)| snapshot.take_tunnel_queues(inheritance));
     let (tunnel, tunnel_failure) = StartFailure::catch(
         config.tunnel.as_ref().map(|tunnel| &tunnel.interface),
         !config.services.is_empty(),
@@ -136,6 +138,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
             Tunnel::start(
                 tunnel,
                 server_config.worker_count,
+                inherited_queues,
                 &config.state_directory,
                 path,
             )

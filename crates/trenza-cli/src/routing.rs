@@ -5,6 +5,7 @@ mod enrolment;
 mod recovery;
 mod status;
 
+use std::os::fd::OwnedFd;
 use std::path::Path;
 use std::sync::{Arc, Weak};
 
@@ -63,16 +64,21 @@ pub fn start_agent_host(
     config: &AgentConfig,
     tunnel: &AgentTunnel,
 ) -> Result<(Arc<Host>, Vec<DeviceQueue>)> {
-    start_host(build_agent_options(config, tunnel), 1, &config.path)
+    start_host(
+        build_agent_options(config, tunnel),
+        (1, Vec::new()),
+        &config.path,
+    )
 }
 
-/// Creates the connector's device and its routes. `path` is the configuration file.
+/// Creates the connector's device and its routes. `queues` has their least number and the inherited ones, and
+/// `path` is the configuration file.
 pub fn start_connector_host(
     tunnel: &ConnectorTunnel,
-    queue_count: usize,
+    queues: (usize, Vec<OwnedFd>),
     path: &Path,
 ) -> Result<(Arc<Host>, Vec<DeviceQueue>)> {
-    start_host(build_connector_options(tunnel), queue_count, path)
+    start_host(build_connector_options(tunnel), queues, path)
 }
 
 /// Keeps the packets of an agent's reloaded `gateways` and `links` out of the tunnel.
@@ -114,10 +120,10 @@ pub fn find_missing_network(options: &HostOptions) -> Option<String> {
 
 fn start_host(
     options: HostOptions,
-    queue_count: usize,
+    (queue_count, inherited): (usize, Vec<OwnedFd>),
     path: &Path,
 ) -> Result<(Arc<Host>, Vec<DeviceQueue>)> {
-    let result = Host::start(options, queue_count);
+    let result = Host::resume(options, queue_count, inherited);
     let (host, queues) = result.with_context(|| format!("{}: key tunnel", path.display()))?;
     Ok((Arc::new(host), queues))
 }

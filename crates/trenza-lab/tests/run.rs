@@ -104,8 +104,8 @@ fn tunnel_keeps_connections_open_through_every_gateway_fault() {
 }
 
 #[test]
-#[ignore = "tests/known_issues runs it"]
-fn known_issue_tunnel_keeps_the_bound_through_site_faults() {
+#[ignore = "needs root"]
+fn tunnel_keeps_the_bound_through_site_faults() {
     check_tunnel_run(SITE_FAULTS);
 }
 

@@ -5,23 +5,26 @@ mod pauses;
 mod vehicle;
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use tokio::sync::oneshot;
 use trenza::resumable::{Expiry, Receiver, Sender, StreamError};
 use trenza_proto::Instant;
 
-pub use self::hub::HubTunnel;
+pub use self::hub::{AcceptedStream, HubTunnel, SavedHub};
 use self::pauses::PauseDetector;
 pub use self::vehicle::{HubSession, VehicleTunnel};
 use crate::counters::{Counters, DropReason};
 use crate::flow::FlowKind;
 use crate::io::DatagramStream;
 
+/// The clock's first reading, which exceeds the age of anything in an inherited state.
+const START_TIME: Duration = Duration::from_secs(3600);
 static EPOCH: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
 
 fn read_clock() -> Instant {
-    Instant::ZERO + EPOCH.elapsed()
+    Instant::ZERO + START_TIME + EPOCH.elapsed()
 }
 
 /// A stream's sending half. Dropping it also ends the [`read_datagrams`] of the other half.
@@ -37,8 +40,8 @@ impl StreamSender {
     fn new(sender: Sender) -> (Self, oneshot::Receiver<()>) {
         let (_drop_signal, dropped) = oneshot::channel();
         let stream = Self {
+            written_offset: sender.written_offset(),
             sender,
-            written_offset: 0,
             refused_count: 0,
             _drop_signal,
         };

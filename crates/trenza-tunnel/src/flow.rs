@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use etherparse::IpNumber;
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 use trenza_proto::resumable::Expiry;
 
 use crate::options::{FlowPattern, Protocol};
@@ -31,7 +32,7 @@ pub(crate) enum Direction {
 }
 
 /// Both directions of a flow have the same key. Each end is an address and a port.
-#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
+#[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub(crate) struct FlowKey {
     pub protocol: u8,
     pub local: (IpAddr, u16),

@@ -137,7 +137,7 @@ impl HostError {
 pub struct Host {
     options: watch::Sender<HostOptions>,
     status: watch::Receiver<HostStatus>,
-    queue: DeviceQueue,
+    queues: Vec<DeviceQueue>,
     // Fields are dropped in order: closing `options` stops the keeper, and the lock is released after its end.
     _keeper: KeeperGuard,
     _lock: NameLock,
@@ -160,12 +160,23 @@ impl Host {
         options: HostOptions,
         queue_count: usize,
     ) -> Result<(Self, Vec<DeviceQueue>), HostError> {
+        Self::resume(options, queue_count, Vec::new())
+    }
+
+    /// Like [`start`](Self::start), but keeps all of a predecessor's queues, and with them the packets that wait there.
+    pub fn resume(
+        options: HostOptions,
+        queue_count: usize,
+        mut descriptors: Vec<OwnedFd>,
+    ) -> Result<(Self, Vec<DeviceQueue>), HostError> {
         let lock = lock_interface(&options.interface)?;
-        // The networks are refused even if there is no device.
-        let descriptors = create_device(&options.interface, queue_count)
-            .inspect_err(|_| drop(block_networks(&options)))?;
+        if let missing_count @ 1.. = queue_count.max(1).saturating_sub(descriptors.len()) {
+            // The networks are refused even if there is no device.
+            let created = create_device(&options.interface, missing_count);
+            descriptors.extend(created.inspect_err(|_| drop(block_networks(&options)))?);
+        }
         let queues = Vec::from_iter(descriptors.into_iter().map(DeviceQueue::new));
-        let (queue, kept_queues) = (queues[0].clone(), queues.clone());
+        let kept_queues = queues.clone();
         let (options, option_receiver) = watch::channel(options);
         let (status_sender, status) = watch::channel(HostStatus::default());
         let (end_sender, end_receiver) = mpsc::channel();
@@ -185,7 +196,7 @@ impl Host {
             Self {
                 options,
                 status,
-                queue,
+                queues: queues.clone(),
                 _keeper: KeeperGuard(Mutex::new(end_receiver)),
                 _lock: lock,
             },
@@ -212,9 +223,12 @@ impl Host {
         self.status.borrow().clone()
     }
 
-    /// Opens the present device again. The device exists while the descriptor is open, also across an `exec`.
-    pub fn duplicate_descriptor(&self) -> io::Result<OwnedFd> {
-        self.queue.duplicate_descriptor()
+    /// The queues, for [`resume`](Self::resume). The device exists while one is open, also across an `exec`.
+    pub fn duplicate_descriptors(&self) -> io::Result<Vec<OwnedFd>> {
+        self.queues
+            .iter()
+            .map(DeviceQueue::duplicate_descriptor)
+            .collect()
     }
 }
 

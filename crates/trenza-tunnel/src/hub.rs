@@ -6,6 +6,7 @@
 mod addresses;
 mod introductions;
 mod peer;
+mod snapshot;
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -20,6 +21,7 @@ use trenza_proto::{Class, Instant};
 use self::addresses::AddressTable;
 pub use self::addresses::{Claim, SessionClaim};
 use self::peer::PeerStreams;
+pub use self::snapshot::HubSnapshot;
 use crate::counters::DropReason;
 use crate::edge::Edge;
 use crate::flow::{Direction, FlowKind, is_link_scoped, is_within};
@@ -42,11 +44,24 @@ pub struct Hub<S> {
 
 struct Tables<S> {
     addresses: AddressTable,
-    /// The vehicles that have a stream.
+    /// The vehicles that have a stream, or segments that wait for one.
     peers: HashMap<Arc<str>, Arc<Mutex<Peer<S>>>>,
 }
 
+impl<S: DatagramStream> Tables<S> {
+    fn find_or_add_peer(&mut self, name: &Arc<str>) -> &Arc<Mutex<Peer<S>>> {
+        self.peers.entry(Arc::clone(name)).or_insert_with(|| {
+            Arc::new(Mutex::new(Peer {
+                name: Arc::clone(name),
+                streams: PeerStreams::new(),
+                downlink_fragments: Fragments::default(),
+            }))
+        })
+    }
+}
+
 struct Peer<S> {
+    name: Arc<str>,
     streams: PeerStreams<S>,
     downlink_fragments: Fragments,
 }
@@ -96,15 +111,7 @@ impl<S: DatagramStream> Hub<S> {
         stream: S,
     ) -> HubStream<S> {
         let mut tables = self.tables.write();
-        let peer = tables
-            .peers
-            .entry(Arc::clone(claim.name()))
-            .or_insert_with(|| {
-                Arc::new(Mutex::new(Peer {
-                    streams: PeerStreams::new(),
-                    downlink_fragments: Fragments::default(),
-                }))
-            });
+        let peer = tables.find_or_add_peer(claim.name());
         let queue = Queue::new(now, stream, class, &self.edge.counters);
         let number = (peer.lock().streams).add_stream(queue, FlowKind::from_expiry(expiry), claim);
         HubStream {
@@ -116,19 +123,8 @@ impl<S: DatagramStream> Hub<S> {
 
     /// Drops the stream's sending half. The vehicle may have ended it for another flow than the one that waits in it.
     pub fn remove_stream(&self, now: Instant, stream: &HubStream<S>) {
-        let max_age = FlowKind::Tcp.expiry().deadline;
-        (stream.peer.lock().streams).remove_stream(
-            now,
-            stream.number,
-            max_age,
-            &self.edge.counters,
-        );
-        let mut tables = self.tables.write();
-        if (tables.peers.get(stream.claim.name()))
-            .is_some_and(|peer| peer.lock().streams.is_empty())
-        {
-            tables.peers.remove(stream.claim.name());
-        }
+        (stream.peer.lock().streams).remove_stream(now, stream.number);
+        self.send_waiting(now, &stream.peer);
     }
 
     /// Takes a datagram of `stream`.
@@ -155,13 +151,17 @@ impl<S: DatagramStream> Hub<S> {
             Message::Binding(flow) => (Some(flow), None),
             Message::Probe(_) => (None, None),
         };
-        {
+        let has_waiting_segments = {
             // This precedes the write, so that the answer finds its stream.
             let streams = &mut stream.peer.lock().streams;
             streams.record_datagram(now, stream.number, info, notice);
             if let Some(flow) = flow {
                 streams.bind_flow(stream.number, flow);
             }
+            streams.has_waiting_segments()
+        };
+        if has_waiting_segments && packet.is_none() {
+            self.send_waiting(now, &stream.peer);
         }
         if let Some(mut packet) = packet {
             match self.check_addresses(&stream.claim, &mut packet) {
@@ -184,7 +184,15 @@ impl<S: DatagramStream> Hub<S> {
         let peer = {
             let tables = self.tables.read();
             let owner = tables.addresses.find_owner(packet.destination());
-            owner.and_then(|name| tables.peers.get(name).cloned())
+            owner.map(|name| (tables.peers.get(name).cloned()).ok_or_else(|| Arc::clone(name)))
+        };
+        // A connection's segments wait for an absent vehicle.
+        let may_wait = || packet.headers.get_tcp().is_some_and(|tcp| !tcp.is_opening);
+        let peer = match peer {
+            Some(Err(name)) if may_wait() => {
+                Some(Arc::clone(self.tables.write().find_or_add_peer(&name)))
+            }
+            peer => peer.and_then(Result::ok),
         };
         let Some(peer) = peer else {
             return (self.edge).refuse_packet(now, &packet, Refusal::Unreachable, device);
@@ -192,6 +200,7 @@ impl<S: DatagramStream> Hub<S> {
         let Peer {
             streams,
             downlink_fragments,
+            ..
         } = &mut *peer.lock();
         downlink_fragments.resolve(now, packet, &self.edge.counters, |packet| {
             if let Some(packet) = streams.send_packet(now, packet, &self.edge.counters) {
@@ -202,10 +211,26 @@ impl<S: DatagramStream> Hub<S> {
 
     /// Does all work that depends on time.
     pub fn handle_timeout(&self, now: Instant) {
-        for peer in self.list_peers() {
-            let mut peer = peer.lock();
-            peer.streams.handle_timeout(now, &self.edge.counters);
+        let mut unused_names = Vec::new();
+        for shared_peer in self.list_peers() {
+            let mut peer = shared_peer.lock();
+            peer.streams.handle_timeout(now);
             peer.downlink_fragments.remove_old(now, &self.edge.counters);
+            if peer.streams.has_waiting_segments() {
+                drop(peer);
+                self.send_waiting(now, &shared_peer);
+            } else if !peer.streams.has_streams() {
+                unused_names.push(Arc::clone(&peer.name));
+            }
+        }
+        for name in unused_names {
+            let peers = &mut self.tables.write().peers;
+            if peers.get(&name).is_some_and(|peer| {
+                let streams = &peer.lock().streams;
+                !streams.has_streams() && !streams.has_waiting_segments()
+            }) {
+                peers.remove(&name);
+            }
         }
     }
 
@@ -213,10 +238,18 @@ impl<S: DatagramStream> Hub<S> {
     pub fn get_stats(&self) -> Stats {
         let mut stats = self.edge.counters.take_snapshot();
         for peer in self.list_peers() {
-            stats.peer_count += 1;
-            peer.lock().streams.add_stats(&mut stats);
+            let streams = &peer.lock().streams;
+            stats.peer_count += u64::from(streams.has_streams());
+            streams.add_stats(&mut stats);
         }
         stats
+    }
+
+    fn send_waiting(&self, now: Instant, peer: &Mutex<Peer<S>>) {
+        let tables = self.tables.read();
+        let Peer { name, streams, .. } = &mut *peer.lock();
+        let is_owned = |address| tables.addresses.find_owner(address) == Some(name);
+        streams.send_waiting(now, is_owned, &self.edge.counters);
     }
 
     fn list_peers(&self) -> Vec<Arc<Mutex<Peer<S>>>> {

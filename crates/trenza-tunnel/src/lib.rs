@@ -17,13 +17,14 @@ mod io;
 mod options;
 mod packet;
 mod queue;
+mod segments;
 mod stats;
 mod vehicle;
 mod wire;
 
 pub use device::DeviceQueue;
-pub use driver::{HubSession, HubTunnel, VehicleTunnel};
-pub use hub::{Claim, Hub, HubStream, SessionClaim};
+pub use driver::{AcceptedStream, HubSession, HubTunnel, SavedHub, VehicleTunnel};
+pub use hub::{Claim, Hub, HubSnapshot, HubStream, SessionClaim};
 pub use io::{DatagramStream, HubId, PacketWriter, StreamKey, StreamOpener};
 pub use ipnet::IpNet;
 pub use options::{FlowPattern, HubOptions, MAX_HUB_COUNT, MTU, Protocol, Rule, VehicleOptions};

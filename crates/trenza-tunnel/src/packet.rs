@@ -9,6 +9,11 @@ pub(crate) mod icmp;
 pub(crate) mod reset;
 
 use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trenza_proto::Instant;
 
 pub(crate) use self::headers::{Headers, Tcp, Transport};
 use crate::flow::{Direction, FlowKey};
@@ -31,7 +36,7 @@ const VIRTIO_GSO_TCPV6: u8 = 4;
 pub(crate) struct Malformed;
 
 /// The work that the sender's kernel has left undone. The receiver's kernel does it only if needed.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
 pub(crate) struct Offload {
     /// The TCP or UDP checksum covers only the pseudo-header.
     pub has_partial_checksum: bool,
@@ -46,6 +51,8 @@ pub(crate) struct Packet<'a> {
     buffer: &'a mut [u8],
     pub headers: Headers,
     pub offload: Offload,
+    /// When its original entered the tunnel, if it is a copy that is sent again.
+    pub entry_time: Option<Instant>,
 }
 
 /// A copy of a [`Packet`].
@@ -54,6 +61,15 @@ pub(crate) struct OwnedPacket {
     buffer: Vec<u8>,
     headers: Headers,
     offload: Offload,
+    pub entry_time: Option<Instant>,
+}
+
+/// An [`OwnedPacket`] for another process.
+#[derive(Debug, Deserialize, Serialize)]
+pub(crate) struct PacketSnapshot {
+    buffer: Bytes,
+    offload: Offload,
+    age: Duration,
 }
 
 impl OwnedPacket {
@@ -62,7 +78,28 @@ impl OwnedPacket {
             buffer: &mut self.buffer,
             headers: self.headers,
             offload: self.offload,
+            entry_time: self.entry_time,
         }
+    }
+
+    pub fn buffer_length(&self) -> usize {
+        self.buffer.len()
+    }
+
+    pub fn take_snapshot(&self, now: Instant) -> PacketSnapshot {
+        PacketSnapshot {
+            buffer: Bytes::copy_from_slice(&self.buffer),
+            offload: self.offload,
+            age: now - self.entry_time.unwrap_or(now),
+        }
+    }
+}
+
+impl PacketSnapshot {
+    pub fn restore(self, snapshot_time: Instant) -> Result<OwnedPacket, Malformed> {
+        let mut packet = Packet::parse(&mut self.buffer.to_vec(), self.offload)?.to_owned();
+        packet.entry_time = Some(snapshot_time - self.age);
+        Ok(packet)
     }
 }
 
@@ -81,6 +118,7 @@ impl<'a> Packet<'a> {
             buffer,
             headers,
             offload,
+            entry_time: None,
         };
         is_consistent.then_some(packet).ok_or(Malformed)
     }
@@ -129,6 +167,7 @@ impl<'a> Packet<'a> {
             buffer: self.buffer.to_vec(),
             headers: self.headers,
             offload: self.offload,
+            entry_time: self.entry_time,
         }
     }
 

@@ -5,25 +5,28 @@
 //! streams of a class share limits what it holds.
 
 mod codel;
+mod snapshot;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trenza_proto::{Class, Instant};
 
 use self::codel::{Codel, compute_target};
+pub(crate) use self::snapshot::QueueSnapshot;
 use crate::counters::{Counters, DropReason};
 use crate::flow::{Direction, FlowKey};
 use crate::io::DatagramStream;
 use crate::options::MTU;
 use crate::packet::{OwnedPacket, Packet};
+use crate::segments::{Retention, SegmentState, Segments};
 use crate::wire::{Notice, StreamInfo};
 
-/// An older packet does not continue on another stream, unless the other end has just ended the first. That stream can
-/// deliver it at once, so it does not outlive a segment's maximum lifetime.
-pub(crate) const MAX_LAST_PACKET_AGE: Duration = Duration::from_secs(5);
+/// The limit on the copies of one stream's TCP packets.
+const MAX_COPY_BYTES: usize = 64 << 10;
 /// A flow with fewer bytes in the tunnel gets no congestion signal, since it could not slow down.
 const MIN_SIGNAL_BYTES: usize = 4 * MTU as usize;
 /// A wait for a confirmation that exceeds CoDel's target by this is a stall. Reports are 125 ms apart.
@@ -52,21 +55,16 @@ impl PathState {
     }
 }
 
-struct HeldDatagram {
+/// A snapshot has an age for the time.
+#[derive(Debug, Deserialize, Serialize)]
+struct HeldDatagram<T = Instant> {
     end_offset: u64,
-    write_time: Instant,
+    write_time: T,
     length: u32,
     /// The packets that it stands for.
     packet_count: u16,
     /// The first sequence number of a TCP packet, and how many it uses.
     sequence: (u32, u32),
-}
-
-/// A copy of a TCP flow's packet, with which the flow can continue on another stream.
-struct LastPacket {
-    packet: OwnedPacket,
-    write_time: Instant,
-    is_reset: bool,
 }
 
 pub(crate) struct Queue<S> {
@@ -80,9 +78,7 @@ pub(crate) struct Queue<S> {
     /// When `confirmed_offset` was last read.
     check_time: Instant,
     codel: Codel,
-    /// Both are kept while anything is held. `last_ack` has no payload, and is the later one.
-    last_packet: Option<LastPacket>,
-    last_ack: Option<LastPacket>,
+    copies: Segments,
     /// The latest flow of a dedicated stream and the end of its sequence numbers, while anything is held.
     /// The vehicle can give the stream to another flow while a hub still holds packets in it.
     next_sequence: Option<(FlowKey, u32)>,
@@ -103,12 +99,20 @@ impl<S: DatagramStream> Queue<S> {
             confirmed_offset: 0,
             check_time: now,
             codel: Codel::default(),
-            last_packet: None,
-            last_ack: None,
+            copies: Segments::default(),
             next_sequence: None,
             rate_start: (now, 0),
             max_datagram_bytes: 0,
         }
+    }
+
+    pub fn stream(&self) -> &S {
+        &self.stream
+    }
+
+    /// Whether it neither holds a packet nor may have to send one again.
+    pub fn is_idle(&self) -> bool {
+        self.held.is_empty() && self.copies.is_empty()
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -122,21 +126,13 @@ impl<S: DatagramStream> Queue<S> {
     pub fn send_packet(&mut self, now: Instant, path: &mut PathState, mut packet: Packet) {
         self.update(now, path);
         let segment_count = packet.count_segments();
-        let tcp = packet.headers.get_tcp();
-        let (is_reset, sequence) = (tcp.is_some_and(|tcp| tcp.is_reset), packet.get_sequence());
-        if self.is_dedicated && segment_count == 1 && tcp.is_some() {
-            let last = Some(LastPacket {
-                packet: packet.to_owned(),
-                write_time: now,
-                is_reset,
-            });
-            match sequence.1 > 0 || is_reset {
-                true => (self.last_packet, self.last_ack) = (last, None),
-                false => self.last_ack = last,
-            }
-        }
+        let (tcp, sequence) = (packet.headers.get_tcp(), packet.get_sequence());
         let is_retransmission = self.record_sequence(packet.get_flow(Direction::Uplink), sequence);
-        if is_retransmission && self.codel.is_suspended() && self.holds_original(now, sequence) {
+        if is_retransmission
+            && self.codel.is_suspended()
+            && let Some(end_offset) = self.find_original(now, sequence)
+        {
+            self.keep_copy(now, &packet, SegmentState::Held, end_offset);
             return (self.counters).record_drops(DropReason::Duplicate, segment_count);
         }
         // The loss of an ACK slows no sender, and that of a retransmission only prolongs a repair.
@@ -151,6 +147,12 @@ impl<S: DatagramStream> Queue<S> {
         } else if is_signalled && !is_lossless {
             self.counters.record_drop(DropReason::Congestion);
             first_segment = 1;
+            let end_offset = self.held.back().map_or(0, |held| held.end_offset);
+            let mut dropped = match segment_count {
+                1 => packet.to_owned(),
+                _ => packet.extract_segments(0..1),
+            };
+            self.keep_copy(now, &dropped.as_packet(), SegmentState::Dropped, end_offset);
         }
         let step = self.count_datagram_segments(&packet);
         if first_segment == 0 && segment_count <= step {
@@ -179,16 +181,13 @@ impl<S: DatagramStream> Queue<S> {
         self.write_datagram(now, &self.get_info(path).encode_probe(notice), 0, (0, 0));
     }
 
-    /// Forgets what has been confirmed or has expired, and measures the delay.
+    /// Forgets what has been confirmed or has expired, measures the delay, and repeats the lost segments that are due.
     pub fn update(&mut self, now: Instant, path: &mut PathState) {
-        let Some(oldest_time) = self.get_oldest_write_time() else {
+        if self.is_idle() {
             return;
-        };
-        let expired_count = (self.stream.take_expired_count() as usize).min(self.held.len());
-        let packet_counts =
-            (self.held.range(..expired_count)).map(|held| usize::from(held.packet_count));
-        (self.counters).record_drops(DropReason::Expired, packet_counts.sum());
-        self.remove_oldest(expired_count);
+        }
+        let oldest_time = self.get_oldest_write_time().unwrap_or(now);
+        self.remove_expired();
         let offset = self.stream.confirmed_offset();
         let check_time = std::mem::replace(&mut self.check_time, now);
         if offset > self.confirmed_offset {
@@ -203,29 +202,58 @@ impl<S: DatagramStream> Queue<S> {
             (self.codel, self.max_datagram_bytes) = (Codel::Stalled, 0);
         }
         if self.held.is_empty() {
-            (self.codel, self.last_packet, self.last_ack) = Default::default();
-            self.next_sequence = None;
+            (self.codel, self.next_sequence) = Default::default();
             self.held.shrink_to(16);
+        }
+        for mut packet in (self.copies).take_due(now, offset, path.compute_stall_timeout()) {
+            self.write_packet(now, path, &mut packet.as_packet());
         }
     }
 
-    /// Whether the stream is to be dropped, because a RST waits behind its packets.
+    /// Whether the stream is to be dropped, because a RST waits behind its flow's packets.
     pub fn is_reset_overdue(&self, now: Instant, path: &PathState) -> bool {
         let timeout = path.compute_stall_timeout() + RESET_MARGIN;
-        (self.last_packet.as_ref()).is_some_and(|last| {
-            last.is_reset && now - last.write_time.max(path.progress_time) > timeout
-        })
+        self.is_dedicated
+            && (self.copies.find_reset_time())
+                .is_some_and(|time| now - time.max(path.progress_time) > timeout)
     }
 
-    /// Resets the stream, and returns the packets with which its TCP flow can continue on another, up to `max_age` old.
-    pub fn into_last_packets(self, now: Instant, max_age: Duration) -> Vec<OwnedPacket> {
-        let is_recent = |last: &LastPacket| now - last.write_time <= max_age;
-        let packets = self.last_packet.into_iter().chain(self.last_ack);
-        Vec::from_iter(
-            packets
-                .filter(|last| last.is_reset || is_recent(last))
-                .map(|last| last.packet),
-        )
+    /// Removes and returns the copies that `match`, with which their TCP flows can continue on another stream.
+    pub fn take_segments(
+        &mut self,
+        now: Instant,
+        matches: impl Fn(&Packet) -> bool,
+    ) -> Vec<OwnedPacket> {
+        self.copies.take_matching(now, matches)
+    }
+
+    /// Resets the stream, and returns all copies.
+    pub fn into_segments(mut self, now: Instant) -> Vec<OwnedPacket> {
+        self.copies.take_all(now)
+    }
+
+    fn remove_expired(&mut self) {
+        let count = (self.stream.take_expired_count() as usize).min(self.held.len());
+        if let Some(last) = self.held.range(..count).next_back() {
+            self.copies.record_expiry(last.end_offset);
+            let packet_counts =
+                (self.held.range(..count)).map(|held| usize::from(held.packet_count));
+            (self.counters).record_drops(DropReason::Expired, packet_counts.sum());
+            self.remove_oldest(count);
+        }
+    }
+
+    fn keep_copy(&mut self, now: Instant, packet: &Packet, state: SegmentState, end_offset: u64) {
+        let retention = match self.class {
+            Class::Realtime if self.is_dedicated => Retention::All,
+            _ => Retention::Last,
+        };
+        (self.copies).insert_packet(
+            now,
+            packet,
+            (state, end_offset),
+            (retention, MAX_COPY_BYTES),
+        );
     }
 
     fn get_info(&self, path: &PathState) -> StreamInfo {
@@ -247,22 +275,25 @@ impl<S: DatagramStream> Queue<S> {
     fn write_packet(&mut self, now: Instant, path: &PathState, packet: &mut Packet) {
         let (count, sequence) = (packet.count_segments(), packet.get_sequence());
         let datagram = self.get_info(path).encode_packet(packet);
-        match self.write_datagram(now, datagram, count as u16, sequence) {
-            true => self.counters.sent.record_packet(packet),
-            false => (self.counters).record_drops(DropReason::Overflow, count),
+        if let Some(end_offset) = self.write_datagram(now, datagram, count as u16, sequence) {
+            self.counters.sent.record_packet(packet);
+            self.keep_copy(now, packet, SegmentState::Held, end_offset);
+        } else {
+            (self.counters).record_drops(DropReason::Overflow, count);
+            let end_offset = self.held.back().map_or(0, |held| held.end_offset);
+            self.keep_copy(now, packet, SegmentState::Dropped, end_offset);
         }
     }
 
+    /// Returns the offset of its end, if the stream has taken it.
     fn write_datagram(
         &mut self,
         now: Instant,
         datagram: &[u8],
         packet_count: u16,
         sequence: (u32, u32),
-    ) -> bool {
-        let Some(end_offset) = self.stream.send(now, datagram) else {
-            return false;
-        };
+    ) -> Option<u64> {
+        let end_offset = self.stream.send(now, datagram)?;
         self.held_bytes += datagram.len();
         self.held.push_back(HeldDatagram {
             end_offset,
@@ -271,7 +302,7 @@ impl<S: DatagramStream> Queue<S> {
             packet_count,
             sequence,
         });
-        true
+        Some(end_offset)
     }
 
     /// Returns the write time of the last datagram that it removes.
@@ -297,15 +328,15 @@ impl<S: DatagramStream> Queue<S> {
         is_old
     }
 
-    /// Whether recent held packets cover the `count` sequence numbers from `start`.
-    fn holds_original(&self, now: Instant, (mut start, mut count): (u32, u32)) -> bool {
+    /// The offset by which recent held packets cover the `count` sequence numbers from `start`.
+    fn find_original(&self, now: Instant, (mut start, mut count): (u32, u32)) -> Option<u64> {
         let first_index =
             (self.held).partition_point(|held| now - held.write_time > MAX_ORIGINAL_AGE);
-        self.held.range(first_index..).any(|held| {
+        self.held.range(first_index..).find_map(|held| {
             let (held_start, held_count) = held.sequence;
             let covered = held_count.saturating_sub(start.wrapping_sub(held_start));
             (start, count) = (start.wrapping_add(covered), count.saturating_sub(covered));
-            count == 0
+            (count == 0).then_some(held.end_offset)
         })
     }
 

@@ -177,6 +177,9 @@ impl<O: StreamOpener> Vehicle<O> {
     pub fn handle_timeout(&mut self, now: Instant, device: &mut impl PacketWriter) {
         self.flows.filter.remove_expired(now);
         self.flows.probes.remove_old(now, &self.counters);
+        for mut probe in self.flows.probes.take_probes(now) {
+            device.write_packet(&[0; VIRTIO_HEADER_LENGTH], probe.as_packet().bytes());
+        }
         self.outbound_fragments.remove_old(now, &self.counters);
         self.inbound_fragments.remove_old(now, &self.counters);
         self.flows

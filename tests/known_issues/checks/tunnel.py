@@ -17,6 +17,7 @@ from checks.tunnel_testbed import (
     create_udp_pair,
     create_vehicle_socket,
     enter_namespace,
+    get_vehicle_host,
     open_tunnel_connection,
     require_tunnel_connection,
 )
@@ -27,6 +28,7 @@ from testbed import (
     Daemon,
     add_filter_rule,
     drop_packets,
+    format_toml,
     require_condition,
     run_shell,
 )
@@ -114,6 +116,89 @@ def check_tunnel_datagrams_at_upgrade(has_trigger: bool) -> None:
         start_thread(upgrade_connector)
     loss_percent = measure_loss_percent([counter], 12)
     assert loss_percent == 0, f"{loss_percent:.1f}% of the datagrams were lost"
+
+
+def check_tunnel_flows_at_upgrades_that_change_workers(has_trigger: bool) -> None:
+    """Upgrades lose no datagram in either direction or in any queue of the device, and refuse no connection."""
+    testbed = TunnelTestbed(gateway_count=2)
+    connector, agent = testbed.connectors[0], testbed.create_vehicle([Link(30)])
+    connector.config["workers"] = 3
+    testbed.start_processes()
+    require_tunnel_connection(agent)
+    counters = []
+    for port in [REALTIME_PORT, *range(STANDARD_PORT, STANDARD_PORT + 7)]:
+        sockets = create_udp_pair(agent, port)
+        counters.append(DatagramCounter(*sockets, 0.01, 100))
+        counters.append(DatagramCounter(*reversed(sockets), 0.01, 100))
+    with enter_namespace(agent):
+        listener = socket.create_server((get_vehicle_host(agent), 22), backlog=4096)
+    errors: list[OSError] = []
+
+    def open_connection() -> None:
+        try:
+            socket.create_connection(listener.getsockname()).close()
+        except OSError as error:
+            errors.append(error)
+
+    def upgrade_connector() -> None:
+        for worker_count in [3, 2, 4]:
+            connector.config["workers"] = worker_count
+            Path(f"{connector.name}.toml").write_text(format_toml(connector.config))
+            connector.process.send_signal(signal.SIGUSR2)
+            for _ in range(60):
+                start_thread(open_connection)
+                time.sleep(0.05)
+
+    time.sleep(3)
+    if has_trigger:
+        start_thread(upgrade_connector)
+    loss_percent = measure_loss_percent(counters, 10)
+    upgrade_count = (
+        Path(f"{connector.name}.log").read_text().count("connector upgraded")
+    )
+    assert upgrade_count == 3 * has_trigger, f"{upgrade_count} upgrades have succeeded"
+    assert loss_percent == 0, f"{loss_percent:.2f}% of the datagrams were lost"
+    assert not errors, f"{len(errors)} connections have failed: {errors[0]}"
+
+
+def check_tunnel_feeds_after_agent_restart(has_trigger: bool) -> None:
+    """Feeds from the backend resume within the bound of an agent's return, 9 s after its crash or stop."""
+    link, testbed = Link(30), TunnelTestbed(gateway_count=2)
+    for _ in range(2):
+        # The new process then has to ask the device for each connection.
+        testbed.create_vehicle([link]).config["tunnel"]["inbound"] = []
+    testbed.start_processes()
+    feeds = []
+    for agent in testbed.agents:
+        for port in [REALTIME_PORT, STANDARD_PORT]:
+            sockets = require_tunnel_connection(agent, port)
+            feeds.append(Flow(*reversed(sockets), interval_s=0.05))
+    time.sleep(2)
+    if has_trigger:
+        for agent, number in zip(testbed.agents, [signal.SIGKILL, signal.SIGTERM]):
+            agent.stop_process(number)
+        time.sleep(9)
+        for agent in testbed.agents:
+            agent.start_process()
+    for agent in testbed.agents:
+        require_tunnel_connection(agent)
+    assert_delivery(feeds, link.compute_bound(), 4)
+
+
+def check_tunnel_uplink_feed_after_agent_restart(has_trigger: bool) -> None:
+    """A feed from the vehicle resumes within the bound after an outage of 10 s, in which its agent has crashed."""
+    link = Link(30)
+    _, agent = start_vehicle(link)
+    feed = Flow(*require_tunnel_connection(agent), interval_s=0.05)
+    time.sleep(2)
+    link.is_blocked = True
+    time.sleep(10)
+    if has_trigger:
+        agent.stop_process()
+        agent.start_process()
+    link.is_blocked = False
+    require_tunnel_connection(agent)
+    assert_delivery([feed], link.compute_bound(), 4)
 
 
 def check_tunnel_requests_opened_in_outage(has_trigger: bool) -> None:

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use trenza::resumable::{Accepted, Receiver, Sender, StreamKind};
+use trenza::resumable::{Accepted, StreamKind};
 use trenza::{Class, Connection};
 use trenza_forward::service::{Origin, PlainStreams, export_states};
-use trenza_tunnel::SessionClaim;
 use trenza_wire::connector::{
     Announcement, GatewayRequest, HEARTBEAT_INTERVAL, MAX_MESSAGE_LENGTH, RelayHeader,
     WAN_CONGESTION, WatchOptions,
@@ -18,7 +17,6 @@ use super::authorization::Credential;
 use super::errors::{find_refusal, log_error};
 use super::plain_receiver::PlainReceiver;
 use super::streams::StreamRequest;
-use super::tunnel::Tunnel;
 use crate::certificates::receive_lists;
 use crate::config::{Name, Protocol};
 
@@ -206,33 +204,13 @@ async fn accept_pipe(
             match tunnel {
                 Some(tunnel) => {
                     let claim = tunnel.apply_grant(id.session, &request.grant, credential);
-                    spawn_tunnel_stream(Arc::clone(tunnel), claim, request, (sender, receiver))
+                    if let Some(task) = tunnel.add_stream(&claim, request, (sender, receiver)) {
+                        tokio::spawn(task);
+                    }
                 }
                 None => (context.streams).spawn_relay(request, None, (sender, receiver)),
             }
         }
     }
     Ok(())
-}
-
-/// An upgrade or a stop resets such a stream, and its flows continue on a new one.
-fn spawn_tunnel_stream(
-    tunnel: Arc<Tunnel>,
-    claim: Arc<SessionClaim>,
-    request: StreamRequest,
-    halves: (Sender, Receiver),
-) {
-    let StreamRequest {
-        origin,
-        grant,
-        kind,
-        ..
-    } = request;
-    tokio::spawn(grant.poll_budget.clone().limit_future(async move {
-        tokio::select! {
-            biased;
-            _ = grant.wait_for_revocation() => {}
-            () = tunnel.serve_stream(&claim, origin.class.into(), kind, halves) => {}
-        }
-    }));
 }

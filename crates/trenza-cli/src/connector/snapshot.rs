@@ -7,7 +7,7 @@ mod restoration;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::os::fd::RawFd;
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
@@ -20,10 +20,11 @@ pub use self::restoration::WaitingStreams;
 use super::ConnectorContext;
 use super::backlogs::{BacklogCopy, Extents};
 use super::streams::OpenStream;
+use super::tunnel::TunnelSnapshot;
 use crate::config::{ClassName, Name};
 
 /// Increase it with each change of [`Snapshot`] or of a type in it, and keep decoding the last release's.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Snapshot {
@@ -40,6 +41,7 @@ struct Additions {
     /// The bytes of that file that complete each of these streams.
     omissions: Vec<(ResumableId, Extents)>,
     services: Vec<HealthSnapshot>,
+    tunnel: Option<TunnelSnapshot>,
 }
 
 /// The descriptors that belong to no stream.
@@ -84,13 +86,20 @@ impl Snapshot {
         context: &ConnectorContext,
         listeners: ListenerSnapshot,
         backlogs: &BacklogCopy,
+        tunnel_queues: &[OwnedFd],
     ) -> Result<Self> {
+        let queues = tunnel_queues.iter().map(AsRawFd::as_raw_fd).collect();
+        let tunnel = (context.tunnel.as_ref()).map(|tunnel| tunnel.take_snapshot(queues));
+        let (tunnel, tunnel_streams) = tunnel.unzip();
+        let mut open_streams = context.streams.list_streams();
+        open_streams.extend(tunnel_streams.unwrap_or_default());
         let mut additions = Additions {
             backlog_file: Some(backlogs.get_descriptor()),
             omissions: Vec::new(),
             services: context.services.take_health_snapshots(),
+            tunnel,
         };
-        let streams = StreamsSnapshot::take(context, |handle| {
+        let streams = StreamsSnapshot::take(context, open_streams, |handle| {
             let (stream, extents) = backlogs.take_snapshot(handle);
             (additions.omissions).extend(extents.map(|extents| (handle.id(), extents)));
             stream
@@ -132,16 +141,17 @@ impl Snapshot {
 
 pub fn ensure_format_support(version: u32) -> Result<()> {
     ensure!(
-        (1..=FORMAT_VERSION).contains(&version),
-        "the running connector's state has format {version}, and this program reads 1 to {FORMAT_VERSION}"
+        [1, FORMAT_VERSION].contains(&version),
+        "the running connector's state has format {version}, and this program reads 1 and {FORMAT_VERSION}"
     );
     Ok(())
 }
 
 impl StreamsSnapshot {
-    /// `save_stream` records each stream that has a task.
+    /// `save_stream` records each of `open_streams`.
     fn take(
         context: &ConnectorContext,
+        open_streams: Vec<Arc<OpenStream>>,
         mut save_stream: impl FnMut(&StreamHandle) -> SavedStream,
     ) -> Result<Self> {
         let mut snapshot = Self {
@@ -151,7 +161,7 @@ impl StreamsSnapshot {
         let handles = context.acceptor.list_stream_handles().into_iter();
         let mut others: HashMap<_, _> = handles.map(|each| (each.1.id(), each)).collect();
         let mut chain_indices = HashMap::new();
-        for stream in context.streams.list_streams() {
+        for stream in open_streams {
             others.remove(&stream.handle.id());
             let credential = stream.request.grant.get_credential();
             let chain_index = chain_indices

@@ -1,17 +1,19 @@
 //! The connector's IP tunnel: its device, and the networks that each session's certificate grants.
 
 mod claims;
+mod snapshot;
 
 use std::collections::HashMap;
+use std::os::fd::OwnedFd;
 use std::path::Path;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::watch;
 use tracing::debug;
-use trenza::resumable::{Receiver, Sender, SessionId, StreamKind};
-use trenza::{Class, PeerIdentity};
+use trenza::PeerIdentity;
+use trenza::resumable::{Receiver, ResumableId, Sender, SessionId, StreamKind};
 use trenza_pki::NetworkClaim;
 use trenza_proto::tls::PeerVerifier;
 use trenza_tunnel::host::Host;
@@ -20,7 +22,9 @@ use trenza_wire::protocol::Refusal;
 use trenza_wire::status::TunnelStatus;
 
 use self::claims::Claims;
+pub use self::snapshot::TunnelSnapshot;
 use super::authorization::{Credential, Grant};
+use super::streams::{OpenStream, StreamRequest};
 use crate::config::ConnectorTunnel;
 use crate::routing::{ClaimWarnings, describe_tunnel, start_connector_host};
 
@@ -35,26 +39,35 @@ pub struct Tunnel {
     pub data_path: HubTunnel,
     claims: Claims,
     sessions: Mutex<HashMap<SessionKey, Weak<SessionClaim>>>,
+    streams: Mutex<HashMap<ResumableId, Arc<OpenStream>>>,
     claim_warnings: ClaimWarnings,
 }
 
 impl Tunnel {
     /// Creates the device, with a queue for each worker, and its routes. `path` is the configuration file.
+    /// After an upgrade, it has `inherited_queues`, and reads them only from [`resume`](Self::resume) on.
     pub fn start(
         config: &ConnectorTunnel,
         worker_count: usize,
+        inherited_queues: Option<Vec<OwnedFd>>,
         state_directory: &Path,
         path: &Path,
     ) -> Result<Arc<Self>> {
-        let (host, queues) = start_connector_host(config, worker_count, path)?;
-        let data_path = HubTunnel::start(config.options.clone(), queues)?;
+        let is_upgrade = inherited_queues.is_some();
+        let queues = (worker_count, inherited_queues.unwrap_or_default());
+        let (host, queues) = start_connector_host(config, queues, path)?;
+        let data_path = HubTunnel::new(config.options.clone(), queues)?;
         let tunnel = Arc::new(Self {
             host,
             claims: Claims::open(state_directory, &data_path),
             data_path,
             sessions: Mutex::default(),
+            streams: Mutex::default(),
             claim_warnings: ClaimWarnings::new(config.options.vehicle_networks.clone()),
         });
+        if !is_upgrade {
+            tunnel.data_path.start(None);
+        }
         let saver = Arc::clone(&tunnel);
         tokio::spawn(async move { saver.claims.save_changes().await });
         Ok(tunnel)
@@ -106,21 +119,47 @@ impl Tunnel {
         created
     }
 
-    /// Serves a stream of the session with `claim` until it ends.
-    pub async fn serve_stream(
-        &self,
+    /// The claim of an inherited stream's `session`. Only the first of its streams has the certificate parsed.
+    pub fn restore_claim(&self, session: SessionId, request: &StreamRequest) -> Arc<SessionClaim> {
+        let key = (request.origin.vehicle.name.as_str().into(), session);
+        let existing = (self.sessions.lock().unwrap().get(&key)).and_then(Weak::upgrade);
+        let grant = &request.grant;
+        existing.unwrap_or_else(|| self.apply_grant(session, grant, &grant.get_credential()))
+    }
+
+    /// Adds a stream of the session with `claim`, and returns the task that serves it until it ends.
+    pub fn add_stream(
+        self: &Arc<Self>,
         claim: &Arc<SessionClaim>,
-        class: Class,
-        kind: StreamKind,
+        request: StreamRequest,
         (mut sender, receiver): (Sender, Receiver),
-    ) {
-        let StreamKind::Datagrams(expiry) = kind else {
-            return sender.reset(Refusal::InvalidRequest as u64);
+    ) -> Option<impl Future<Output = ()> + Send + use<>> {
+        let StreamKind::Datagrams(expiry) = request.kind else {
+            sender.reset(Refusal::InvalidRequest as u64);
+            return None;
         };
-        let stream = (self.data_path).serve_stream(claim, (class, expiry), sender, receiver);
-        if let Err(error) = stream.await {
-            debug!(?claim, %error, "a stream of the tunnel has ended");
-        }
+        let (id, budget) = (sender.id(), request.grant.poll_budget.clone());
+        let stream = Arc::new(OpenStream {
+            request,
+            handle: sender.create_handle(),
+            socket: OnceLock::new(),
+        });
+        (self.streams.lock().unwrap()).insert(id, Arc::clone(&stream));
+        let tunnel = scopeguard::guard(Arc::clone(self), move |tunnel| {
+            tunnel.streams.lock().unwrap().remove(&id);
+        });
+        let class = stream.request.origin.class.into();
+        let accepted = self.data_path.add_stream(claim, (class, expiry), sender);
+        Some(budget.limit_future(async move {
+            let StreamRequest { origin, grant, .. } = &stream.request;
+            tokio::select! {
+                biased;
+                _ = grant.wait_for_revocation() => {}
+                result = tunnel.data_path.serve_stream(accepted, receiver) => if let Err(error) = result {
+                    debug!(vehicle = origin.vehicle.name, %error, "a stream of the tunnel has ended");
+                },
+            }
+        }))
     }
 
     /// Frees the addresses of certificates that have expired or been revoked.

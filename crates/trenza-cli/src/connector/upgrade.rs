@@ -36,7 +36,7 @@ pub const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const CHECK_ANSWER: &str = "ready to upgrade\n";
 /// The longest wait for connections to services that are being opened. The next program repeats the others.
 const CONNECT_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
-/// A worker's sockets, their duplicates and its runtime take 8, and its queue of the tunnel 2.
+/// A worker's sockets, their duplicates and its runtime take 8, and its queue of the tunnel 3.
 const DESCRIPTORS_PER_WORKER: u64 = 12;
 
 /// The inherited descriptors depend on these keys, and no check could try out other values.
@@ -103,7 +103,8 @@ impl Upgrader {
         info!(?program, "checking the program for an upgrade");
         let identity = read_file_identity(program)?;
         let list_handles = || {
-            let streams = context.streams.list_streams().into_iter();
+            let tunnel_streams = context.tunnel.iter().flat_map(|each| each.list_streams());
+            let streams = (context.streams.list_streams().into_iter()).chain(tunnel_streams);
             Vec::from_iter(streams.map(|stream| stream.handle.clone()))
         };
         // The check follows the copy, so that what it finds still holds at the `execve`.
@@ -120,9 +121,8 @@ impl Upgrader {
             program.display()
         );
         let sockets = endpoint.duplicate_sockets()?;
-        // An open queue keeps the device and its routes until the next program has its own.
-        let queue = (context.tunnel.as_ref()).map(|tunnel| tunnel.host.duplicate_descriptor());
-        let queue = queue.transpose()?;
+        let queues = (context.tunnel.as_ref()).map(|tunnel| tunnel.host.duplicate_descriptors());
+        let queues = queues.transpose()?.unwrap_or_default();
         info!(?program, "upgrading");
         flush_log();
 
@@ -132,11 +132,11 @@ impl Upgrader {
             quic_sockets: sockets.iter().map(AsRawFd::as_raw_fd).collect(),
             ..self.listeners.clone()
         };
-        let snapshot = Snapshot::take(context, listeners, &backlogs)?;
+        let snapshot = Snapshot::take(context, listeners, &backlogs, &queues)?;
         let descriptors = (sockets
             .iter()
             .chain(&self.retained_descriptors)
-            .chain(&queue))
+            .chain(&queues))
         .map(AsRawFd::as_raw_fd);
         let descriptors = Vec::from_iter(descriptors.chain(snapshot.list_descriptors()));
         execute_program(program, &descriptors, &snapshot.encode()?)

@@ -3,16 +3,21 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::ThreadId;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
-use trenza::resumable::{Expiry, Receiver, Sender, StreamError};
-use trenza_proto::Class;
+use trenza::resumable::{Expiry, Receiver, ResumableId, Sender, StreamError};
+use trenza_proto::{Class, Instant};
 
 use super::pauses::PauseDetector;
 use super::{StreamSender, read_clock, read_datagrams};
 use crate::device::DeviceQueue;
-use crate::hub::{Claim, Hub, SessionClaim};
+use crate::flow::FlowKind;
+use crate::hub::{Claim, Hub, HubSnapshot, HubStream, SessionClaim};
 use crate::stats::Stats;
 
 /// A running hub. Dropping it stops its tasks.
@@ -23,8 +28,38 @@ pub struct HubTunnel {
     readers: Mutex<Readers>,
 }
 
+/// A stream to which the hub can already send. Dropping it resets the stream.
+pub struct AcceptedStream {
+    hub: Arc<Hub<StreamSender>>,
+    stream: HubStream<StreamSender>,
+    expiry: Expiry,
+    dropped: Option<oneshot::Receiver<()>>,
+}
+
+impl Drop for AcceptedStream {
+    fn drop(&mut self) {
+        self.hub.remove_stream(read_clock(), &self.stream);
+    }
+}
+
+/// A hub's state, which a later program of the same boot can restore together with the streams.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct SavedHub {
+    snapshot: HubSnapshot<ResumableId>,
+    /// When it was taken, on `CLOCK_BOOTTIME`.
+    boot_time: Duration,
+}
+
+impl SavedHub {
+    /// See [`HubSnapshot::list_stream_ids`].
+    pub fn list_stream_ids(&self) -> impl Iterator<Item = &ResumableId> {
+        self.snapshot.list_stream_ids()
+    }
+}
+
 /// The kernel puts a flow's packets in the queue to which the flow was last written. Each thread that
 /// serves streams therefore takes over a queue, and packets then seldom change threads.
+#[derive(Default)]
 struct Readers {
     tasks: JoinSet<()>,
     /// The task that first reads each queue.
@@ -34,59 +69,83 @@ struct Readers {
 }
 
 impl HubTunnel {
-    /// Starts reading `queues` on the current runtime.
-    pub fn start(
-        options: crate::options::HubOptions,
-        queues: Vec<DeviceQueue>,
-    ) -> io::Result<Self> {
+    /// A hub that reads nothing until [`start`](Self::start).
+    pub fn new(options: crate::options::HubOptions, queues: Vec<DeviceQueue>) -> io::Result<Self> {
         if queues.is_empty() {
             return Err(io::Error::other("a tunnel needs a queue of its device"));
         }
-        let (hub, mut tasks) = (Arc::new(Hub::new(options)), JoinSet::new());
-        let pauses = Arc::<PauseDetector>::default();
-        let initial = Vec::from_iter(
-            queues
-                .iter()
-                .map(|each| tasks.spawn(read_queue(&hub, &pauses, each))),
-        );
-        let (timer_hub, timer_pauses) = (Arc::clone(&hub), Arc::clone(&pauses));
-        tasks.spawn(async move {
-            loop {
-                tokio::time::sleep(Hub::<StreamSender>::TICK_INTERVAL).await;
-                timer_pauses.check_time(read_clock());
-                timer_hub.handle_timeout(read_clock());
-            }
-        });
         Ok(Self {
-            hub,
-            pauses,
+            hub: Arc::new(Hub::new(options)),
+            pauses: Arc::default(),
             queues,
-            readers: Mutex::new(Readers {
-                tasks,
-                initial,
-                threads: Vec::new(),
-            }),
+            readers: Mutex::default(),
         })
     }
 
-    /// Serves a stream of the session with `claim`, until it ends. Dropping the future resets it.
-    pub async fn serve_stream(
+    /// Starts reading the device on the current runtime. Call it once, after the streams of the `predecessor` have
+    /// been added and before any is served.
+    pub fn start(&self, predecessor: Option<SavedHub>) {
+        let (hub, pauses) = (Arc::clone(&self.hub), Arc::clone(&self.pauses));
+        if let Some(saved) = predecessor {
+            let age = read_boot_time().saturating_sub(saved.boot_time);
+            hub.restore(read_clock() - age, saved.snapshot, |each| each.sender.id());
+            if age > FlowKind::Other.expiry().deadline {
+                for queue in &self.queues {
+                    queue.drain_packets(|input| {
+                        handle_input(&hub, queue, read_clock(), input, true)
+                    });
+                }
+            }
+        }
+        let Readers { tasks, initial, .. } = &mut *self.readers.lock();
+        initial
+            .extend((self.queues.iter()).map(|each| tasks.spawn(read_queue(&hub, &pauses, each))));
+        tasks.spawn(async move {
+            loop {
+                tokio::time::sleep(Hub::<StreamSender>::TICK_INTERVAL).await;
+                pauses.check_time(read_clock());
+                hub.handle_timeout(read_clock());
+            }
+        });
+    }
+
+    /// No task of the hub may run from this call until the result is used or discarded.
+    pub fn take_snapshot(&self) -> SavedHub {
+        SavedHub {
+            snapshot: (self.hub).take_snapshot(read_clock(), |each| each.sender.id()),
+            boot_time: read_boot_time(),
+        }
+    }
+
+    /// Adds a stream of the session with `claim`.
+    pub fn add_stream(
         &self,
         claim: &Arc<SessionClaim>,
         (class, expiry): (Class, Expiry),
         sender: Sender,
+    ) -> AcceptedStream {
+        let (sender, dropped) = StreamSender::new(sender);
+        AcceptedStream {
+            hub: Arc::clone(&self.hub),
+            stream: (self.hub).add_stream(read_clock(), claim, class, expiry, sender),
+            expiry,
+            dropped: Some(dropped),
+        }
+    }
+
+    /// Reads the other half of `accepted` until it ends. Dropping the future resets it.
+    pub async fn serve_stream(
+        &self,
+        mut accepted: AcceptedStream,
         mut receiver: Receiver,
     ) -> Result<(), StreamError> {
-        let mut queue = self.select_queue();
-        let (sender, dropped) = StreamSender::new(sender);
-        let stream = (self.hub).add_stream(read_clock(), claim, class, expiry, sender);
-        let stream = scopeguard::guard(stream, |stream| {
-            self.hub.remove_stream(read_clock(), &stream)
-        });
-        let handle = |datagram: &mut [u8]| {
-            (self.hub).handle_datagram(read_clock(), &stream, datagram, &mut queue);
+        let (mut queue, Some(dropped)) = (self.select_queue(), accepted.dropped.take()) else {
+            return Ok(());
         };
-        let limits = (expiry, &*self.pauses, &*self.hub.edge.counters);
+        let handle = |datagram: &mut [u8]| {
+            (self.hub).handle_datagram(read_clock(), &accepted.stream, datagram, &mut queue);
+        };
+        let limits = (accepted.expiry, &*self.pauses, &*self.hub.edge.counters);
         read_datagrams(&mut receiver, dropped, limits, handle).await
     }
 
@@ -125,11 +184,24 @@ fn read_queue(
 ) -> impl Future<Output = ()> + use<> {
     let (hub, pauses, queue) = (Arc::clone(hub), Arc::clone(pauses), queue.clone());
     async move {
-        let handle = |now, input: &mut [u8], is_stale| {
-            if !(is_stale && hub.edge.expire_input(input)) {
-                hub.handle_device_input(now, input, &mut &queue);
-            }
-        };
+        let handle =
+            |now, input: &mut [u8], is_stale| handle_input(&hub, &queue, now, input, is_stale);
         pauses.read_packets(&queue, handle).await;
     }
+}
+
+fn handle_input(
+    hub: &Hub<StreamSender>,
+    mut queue: &DeviceQueue,
+    now: Instant,
+    input: &mut [u8],
+    is_stale: bool,
+) {
+    if !(is_stale && hub.edge.expire_input(input)) {
+        hub.handle_device_input(now, input, &mut queue);
+    }
+}
+
+fn read_boot_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default()
 }

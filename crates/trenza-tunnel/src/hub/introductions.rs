@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trenza_proto::Instant;
 
 use crate::flow::{Direction, FlowKey};
@@ -28,6 +29,13 @@ struct Introduction {
     fragment_id: Option<u32>,
     time: Instant,
     repeat_interval: Duration,
+}
+
+/// Each flow has the age of its introduction, and its repeat interval.
+#[derive(Debug, Deserialize, Serialize)]
+pub(super) struct IntroductionsSnapshot {
+    flows: Vec<(FlowKey, Duration, Duration)>,
+    refill_duration: Duration,
 }
 
 pub(super) struct Introductions {
@@ -81,6 +89,27 @@ impl Introductions {
         });
         self.refill_time = self.refill_time.max(now) + SPACING;
         true
+    }
+
+    pub fn take_snapshot(&self, now: Instant) -> IntroductionsSnapshot {
+        let record = |each: &Introduction| (each.flow, now - each.time, each.repeat_interval);
+        IntroductionsSnapshot {
+            flows: self.flows.iter().map(record).collect(),
+            refill_duration: self.refill_time - now,
+        }
+    }
+
+    pub fn restore(snapshot_time: Instant, snapshot: IntroductionsSnapshot) -> Self {
+        let restore_flow = |(flow, age, repeat_interval): (_, Duration, _)| Introduction {
+            flow,
+            fragment_id: None,
+            time: snapshot_time - age,
+            repeat_interval,
+        };
+        Self {
+            flows: snapshot.flows.into_iter().map(restore_flow).collect(),
+            refill_time: snapshot_time + snapshot.refill_duration,
+        }
     }
 
     pub fn remove_flow(&mut self, flow: &FlowKey) {

@@ -4,26 +4,37 @@
 //! otherwise on a shared stream (see [`Introductions`]). Each stream remembers a bounded number of flows, so the flows of one
 //! stream cannot displace those of another.
 
+mod snapshot;
+
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use trenza_proto::{Class, ClassSet, Instant};
 
+pub(super) use self::snapshot::PeerSnapshot;
 use super::SessionClaim;
 use super::introductions::Introductions;
 use crate::counters::{Counters, DropReason};
 use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey, FlowKind};
 use crate::io::DatagramStream;
-use crate::packet::Packet;
-use crate::queue::{MAX_LAST_PACKET_AGE, PathState, Queue};
+use crate::packet::{OwnedPacket, Packet};
+use crate::queue::{PathState, Queue};
+use crate::segments::Segments;
 use crate::stats::Stats;
 use crate::wire::{Notice, StreamInfo};
 
 /// The flows that a shared stream remembers.
 const MAX_SHARED_FLOW_COUNT: usize = 128;
 const MAX_STALLED_FLOW_COUNT: usize = 256;
+/// The limit on the segments that wait for a stream after the loss of theirs.
+const MAX_LOST_BYTES: usize = 256 << 10;
+/// The limit while the backend adds to them, which it can do for every absent vehicle.
+const MAX_WAITING_BYTES: usize = 32 << 10;
+/// How long after a vehicle's first notice its waiting segments avoid the streams of its earlier process.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct Entry<S> {
     queue: Queue<S>,
@@ -48,6 +59,10 @@ pub(super) struct PeerStreams<S> {
     wait_time: Option<Instant>,
     /// Without notices, a stalled class looks like a silent vehicle.
     has_notice: bool,
+    /// The TCP packets for which there is no stream.
+    waiting: Segments,
+    /// When the latest first notice arrived, and the first stream of its session.
+    replacement: Option<(Instant, u64)>,
 }
 
 impl<S: DatagramStream> PeerStreams<S> {
@@ -62,11 +77,17 @@ impl<S: DatagramStream> PeerStreams<S> {
             stalled_flows: LinkedHashMap::new(),
             wait_time: None,
             has_notice: false,
+            waiting: Segments::default(),
+            replacement: None,
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+    pub fn has_streams(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
+    pub fn has_waiting_segments(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     pub fn add_stream(
@@ -89,14 +110,8 @@ impl<S: DatagramStream> PeerStreams<S> {
         self.next_number
     }
 
-    /// Drops the stream. Its TCP flow continues on another with its last packets, if they are at most `max_age` old.
-    pub fn remove_stream(
-        &mut self,
-        now: Instant,
-        number: u64,
-        max_age: Duration,
-        counters: &Counters,
-    ) {
+    /// Drops the stream. Its TCP flows continue on another with [`send_waiting`](Self::send_waiting).
+    pub fn remove_stream(&mut self, now: Instant, number: u64) {
         let Some(mut entry) = self.entries.remove(&number) else {
             return;
         };
@@ -106,8 +121,24 @@ impl<S: DatagramStream> PeerStreams<S> {
         entry
             .queue
             .update(now, &mut self.paths[entry.queue.class.index()]);
-        for mut packet in entry.queue.into_last_packets(now, max_age) {
-            self.send_packet(now, packet.as_packet(), counters);
+        self.keep_segments(now, entry.queue.into_segments(now));
+    }
+
+    /// Offers the waiting segments to the streams, and discards those for an address that `is_owned` denies.
+    pub fn send_waiting(
+        &mut self,
+        now: Instant,
+        is_owned: impl Fn(IpAddr) -> bool,
+        counters: &Counters,
+    ) {
+        if !self.has_streams() {
+            return self.waiting.remove_old(now);
+        }
+        for mut packet in self.waiting.take_all(now) {
+            let packet = packet.as_packet();
+            if is_owned(packet.destination()) {
+                self.send_packet(now, packet, counters);
+            }
         }
     }
 
@@ -121,7 +152,7 @@ impl<S: DatagramStream> PeerStreams<S> {
         self.wait_time = None;
         if let Some(notice) = notice {
             if notice.is_first {
-                self.unbind_earlier_flows(number);
+                self.unbind_earlier_flows(now, number);
             }
             (self.stalled_classes, self.has_notice) = (notice.stalled_classes, true);
             self.stalled_flows
@@ -162,15 +193,17 @@ impl<S: DatagramStream> PeerStreams<S> {
     }
 
     /// Returns `packet` if the vehicle has no stream for it, or if it would open a connection to a silent vehicle.
+    /// A copy of any other TCP packet then waits.
     pub fn send_packet<'a>(
         &mut self,
         now: Instant,
         packet: Packet<'a>,
         counters: &Counters,
     ) -> Option<Packet<'a>> {
-        if packet.is_opening() && self.is_silent(now) {
+        if packet.is_opening() && packet.entry_time.is_none() && self.is_silent(now) {
             return Some(packet);
         }
+        self.waiting.record_reset(&packet);
         let flow = packet.get_flow(Direction::Downlink);
         let has_address = |number: &u64| {
             (self.entries.get(number)).is_some_and(|entry| entry.claim.has_address(flow.local.0))
@@ -181,11 +214,15 @@ impl<S: DatagramStream> PeerStreams<S> {
             .then(|| self.stalled_flows.get(&flow))
             .flatten();
         if stalled_class.is_some_and(|class| self.stalled_classes.contains(*class)) {
-            counters.record_drops(DropReason::Expired, packet.count_segments());
+            if packet.entry_time.is_none() {
+                counters.record_drops(DropReason::Expired, packet.count_segments());
+            }
+            self.keep_segment(now, &packet);
             return None;
         }
         let number = bound_number.or_else(|| self.select_default(now, &flow, &packet));
         let Some(entry) = number.and_then(|number| self.entries.get_mut(&number)) else {
+            self.keep_segment(now, &packet);
             return Some(packet);
         };
         let path = &mut self.paths[entry.queue.class.index()];
@@ -202,7 +239,7 @@ impl<S: DatagramStream> PeerStreams<S> {
     }
 
     /// Measures the queues, and lets each overdue RST discard what precedes it.
-    pub fn handle_timeout(&mut self, now: Instant, counters: &Counters) {
+    pub fn handle_timeout(&mut self, now: Instant) {
         let mut aborted = Vec::new();
         for (number, entry) in &mut self.entries {
             let path = &mut self.paths[entry.queue.class.index()];
@@ -217,7 +254,7 @@ impl<S: DatagramStream> PeerStreams<S> {
             self.wait_time = None;
         }
         for number in aborted {
-            self.remove_stream(now, number, MAX_LAST_PACKET_AGE, counters);
+            self.remove_stream(now, number);
         }
     }
 
@@ -229,16 +266,34 @@ impl<S: DatagramStream> PeerStreams<S> {
         }
     }
 
-    /// Takes the flows of the stream `number`'s networks from the streams that precede its session. Those of a crashed
-    /// process would keep them for seconds.
-    fn unbind_earlier_flows(&mut self, number: u64) {
-        let Some(Entry { claim, .. }) = self.entries.get(&number) else {
+    fn keep_segment(&mut self, now: Instant, packet: &Packet) {
+        match packet.entry_time {
+            Some(_) => self.waiting.insert_waiting(now, packet, MAX_LOST_BYTES),
+            None if packet.is_opening() => {}
+            None => self.waiting.insert_waiting(now, packet, MAX_WAITING_BYTES),
+        }
+    }
+
+    fn keep_segments(&mut self, now: Instant, packets: Vec<OwnedPacket>) {
+        (packets.into_iter()).for_each(|mut packet| self.keep_segment(now, &packet.as_packet()));
+    }
+
+    /// Takes the flows and segments of the stream `number`'s networks from the streams that precede its session. Those
+    /// of a crashed process would keep them for seconds.
+    fn unbind_earlier_flows(&mut self, now: Instant, number: u64) {
+        let Some(claim) = (self.entries.get(&number)).map(|entry| Arc::clone(&entry.claim)) else {
             return;
         };
-        let first = (self.entries.iter()).find(|(_, entry)| Arc::ptr_eq(&entry.claim, claim));
+        let first = (self.entries.iter()).find(|(_, entry)| Arc::ptr_eq(&entry.claim, &claim));
         let first_number = first.map_or(number, |(number, _)| *number);
         (self.flows)
             .retain(|flow, bound| *bound >= first_number || !claim.has_address(flow.local.0));
+        let is_moved = |packet: &Packet| claim.has_address(packet.destination());
+        let earlier = self.entries.range_mut(..first_number);
+        let packets = earlier.flat_map(|(_, entry)| entry.queue.take_segments(now, is_moved));
+        let packets = packets.collect();
+        self.keep_segments(now, packets);
+        self.replacement = Some((now, first_number));
     }
 
     fn get_progress_time(&self) -> Instant {
@@ -253,13 +308,16 @@ impl<S: DatagramStream> PeerStreams<S> {
 
     /// The stream for a `packet` whose flow's class is unknown.
     fn select_default(&mut self, now: Instant, flow: &FlowKey, packet: &Packet) -> Option<u64> {
-        let find_working = |class| {
-            self.find_default(class, flow)
-                .filter(|_| !self.stalled_classes.contains(class))
-        };
+        let is_recent = |time| packet.entry_time.is_some() && now < time + REPLACEMENT_TIMEOUT;
+        let min_number =
+            (self.replacement.filter(|(time, _)| is_recent(*time))).map_or(0, |each| each.1);
+        let find_default =
+            |class| (self.find_default(class, flow)).filter(|number| *number >= min_number);
+        let find_working =
+            |class| find_default(class).filter(|_| !self.stalled_classes.contains(class));
         let others = [Class::Standard, Class::Video, Class::Bulk];
-        let other = (others.into_iter().find_map(find_working))
-            .or_else(|| self.find_default(Class::Standard, flow));
+        let other =
+            (others.into_iter().find_map(find_working)).or_else(|| find_default(Class::Standard));
         (find_working(Class::Realtime))
             .filter(|_| self.introductions.try_introduce(now, packet))
             .or(other)

@@ -15,6 +15,7 @@ const IPV4_CHECKSUM_OFFSET: usize = 10;
 const ICMP_CHECKSUM_OFFSET: usize = 2;
 const ECN_MASK: u8 = 3;
 const TCP_OPTION_MSS: u8 = 2;
+const TCP_OPTION_TIMESTAMPS: u8 = 8;
 const TCP_FLAGS_OFFSET: usize = 13;
 const TCP_FIN_AND_PSH: u8 = 0x09;
 const TCP_CWR: u8 = 0x80;
@@ -22,24 +23,53 @@ const TCP_CWR: u8 = 0x80;
 impl Packet<'_> {
     /// Lowers the MSS of a SYN to what fits the [`MTU`], for hosts that ignore ICMP.
     pub fn clamp_mss(&mut self) {
-        let is_syn = self.headers.get_tcp().is_some_and(|tcp| tcp.is_syn);
-        let Some(checksum_offset) = self.headers.find_checksum_offset().filter(|_| is_syn) else {
+        if !self.headers.get_tcp().is_some_and(|tcp| tcp.is_syn) {
             return;
-        };
+        }
         let ip_length = match self.source() {
             IpAddr::V4(_) => Ipv4Header::MIN_LEN,
             IpAddr::V6(_) => Ipv6Header::LEN,
         };
         let max_mss = MTU - (ip_length + TcpHeader::MIN_LEN) as u16;
-        let range = self.headers.transport_offset + TcpHeader::MIN_LEN..self.headers.payload_offset;
-        let clamp = |options: &mut [u8]| {
-            if let Some(index) = find_mss(options) {
+        self.edit_options(|options| {
+            if let Some(index) = find_option(options, TCP_OPTION_MSS, 4) {
                 write_u16(options, index, read_u16(options, index).min(max_mss));
             }
-        };
-        match self.offload.has_partial_checksum {
-            true => clamp(&mut self.bytes_mut()[range]),
-            false => self.edit_with_checksum(range, checksum_offset, clamp),
+        });
+    }
+
+    /// The value and the echo of a TCP packet's timestamps option (RFC 7323 section 3.2).
+    pub fn find_timestamps(&self) -> Option<[u32; 2]> {
+        let options = &self.bytes()[self.find_options_range()?];
+        let index = find_option(options, TCP_OPTION_TIMESTAMPS, 10)?;
+        let values: &[[u8; 4]; 2] = options[index..].as_chunks().0.first_chunk()?;
+        Some(values.map(u32::from_be_bytes))
+    }
+
+    /// Replaces the value of the timestamps option, if there is one.
+    pub fn set_timestamp(&mut self, value: u32) {
+        self.edit_options(|options| {
+            if let Some(index) = find_option(options, TCP_OPTION_TIMESTAMPS, 10) {
+                options[index..index + 4].copy_from_slice(&value.to_be_bytes());
+            }
+        });
+    }
+
+    fn find_options_range(&self) -> Option<Range<usize>> {
+        let start = self.headers.transport_offset + TcpHeader::MIN_LEN;
+        (self.headers.get_tcp()).map(|_| start..self.headers.payload_offset)
+    }
+
+    fn edit_options(&mut self, edit: impl FnOnce(&mut [u8])) {
+        match self
+            .find_options_range()
+            .zip(self.headers.find_checksum_offset())
+        {
+            Some((range, _)) if self.offload.has_partial_checksum => {
+                edit(&mut self.bytes_mut()[range])
+            }
+            Some((range, checksum_offset)) => self.edit_with_checksum(range, checksum_offset, edit),
+            None => {}
         }
     }
 
@@ -88,6 +118,7 @@ impl Packet<'_> {
             buffer: [prefix, &all_payload[payload.clone()]].concat(),
             headers: *headers,
             offload: self.offload,
+            entry_time: self.entry_time,
         };
         part.headers.payload_length = payload.len();
         if payload.len() <= size {
@@ -181,12 +212,14 @@ impl Packet<'_> {
     }
 }
 
-/// The index of the value of the MSS option (RFC 9293 section 3.2).
-fn find_mss(options: &[u8]) -> Option<usize> {
+/// The index of the value of the TCP option `kind`, which has `option_length` bytes in all (RFC 9293 section 3.2).
+fn find_option(options: &[u8], kind: u8, option_length: u8) -> Option<usize> {
     let mut index = 0;
     loop {
         index += match options.get(index..)? {
-            [TCP_OPTION_MSS, 4, _, _, ..] => return Some(index + 2),
+            option @ [other, length, ..] if (*other, *length) == (kind, option_length) => {
+                return (option.len() >= option_length.into()).then_some(index + 2);
+            }
             [1, ..] => 1,
             [2..=u8::MAX, length @ 2..=u8::MAX, ..] => usize::from(*length),
             _ => return None,

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader};
+use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader, TcpHeaderSlice, TcpOptionElement};
 
 use super::icmp::HOP_LIMIT;
 use super::{HEADROOM, Offload, OwnedPacket, Packet};
@@ -14,25 +14,42 @@ pub(crate) fn build_reset(
     direction: Direction,
     sequence: u32,
 ) -> Option<OwnedPacket> {
-    build_segment(flow, direction, sequence, |builder| builder.rst())
+    build_segment(flow, direction, (sequence, 0), |builder| {
+        Some(builder.rst())
+    })
 }
 
-/// An ACK in `direction`, with the given sequence and acknowledgment number.
-pub(crate) fn build_acknowledgment(
-    flow: &FlowKey,
-    direction: Direction,
-    (sequence, acknowledgment): (u32, u32),
-) -> Option<OwnedPacket> {
-    build_segment(flow, direction, sequence, |builder| {
-        builder.ack(acknowledgment)
+/// An empty ACK whose sequence number is `distance` before that of the downlink `segment`. A receiver may use the
+/// window, and may drop a segment without its connection's timestamps (RFC 7323 section 3.2), so both are copied.
+pub(crate) fn build_probe(segment: &Packet, distance: u32) -> Option<OwnedPacket> {
+    let tcp =
+        TcpHeaderSlice::from_slice(&segment.bytes()[segment.headers.transport_offset..]).ok()?;
+    let timestamps = (segment.find_timestamps()).map(|[value, echo]| {
+        use TcpOptionElement::{Noop, Timestamp};
+        [Noop, Noop, Timestamp(value, echo)]
+    });
+    let flow = segment.get_flow(Direction::Downlink);
+    let numbers = (
+        tcp.sequence_number().wrapping_sub(distance),
+        tcp.window_size(),
+    );
+    build_segment(&flow, Direction::Downlink, numbers, |builder| {
+        let builder = builder.ack(if tcp.ack() {
+            tcp.acknowledgment_number()
+        } else {
+            0
+        });
+        builder
+            .options(timestamps.as_ref().map_or(&[], |each| each))
+            .ok()
     })
 }
 
 fn build_segment(
     flow: &FlowKey,
     direction: Direction,
-    sequence: u32,
-    set_flags: impl FnOnce(PacketBuilderStep<TcpHeader>) -> PacketBuilderStep<TcpHeader>,
+    (sequence, window): (u32, u16),
+    set_flags: impl FnOnce(PacketBuilderStep<TcpHeader>) -> Option<PacketBuilderStep<TcpHeader>>,
 ) -> Option<OwnedPacket> {
     let ((source, source_port), (destination, destination_port)) = match direction {
         Direction::Uplink => (flow.local, flow.remote),
@@ -48,7 +65,7 @@ fn build_segment(
         _ => return None,
     };
     let mut buffer = vec![0; HEADROOM];
-    let builder = set_flags(builder.tcp(source_port, destination_port, sequence, 0));
+    let builder = set_flags(builder.tcp(source_port, destination_port, sequence, window))?;
     builder.write(&mut buffer, &[]).ok()?;
     Some(
         Packet::parse(&mut buffer, Offload::default())

@@ -16,7 +16,7 @@ use crate::flow::{Direction, FlowKey, FlowKind};
 use crate::io::{HubId, StreamKey, StreamOpener};
 use crate::options::Rule;
 use crate::packet::{OwnedPacket, Packet, Transport};
-use crate::queue::{MAX_LAST_PACKET_AGE, PathState, Queue};
+use crate::queue::{PathState, Queue};
 use crate::stats::Stats;
 use crate::wire::Notice;
 
@@ -346,13 +346,8 @@ impl<O: StreamOpener> Pool<O> {
             .min()
     }
 
-    /// Resets the stream, and returns the last packets of its TCP flow if they may be unconfirmed.
-    pub fn remove_stream(
-        &mut self,
-        now: Instant,
-        number: u64,
-        max_age: Duration,
-    ) -> Vec<OwnedPacket> {
+    /// Resets the stream, and returns the unconfirmed packets with which its TCP flows continue.
+    pub fn remove_stream(&mut self, now: Instant, number: u64) -> Vec<OwnedPacket> {
         let Some(entry) = self.entries.remove(&number) else {
             return Vec::new();
         };
@@ -368,12 +363,17 @@ impl<O: StreamOpener> Pool<O> {
         if let Some(owner) = entry.owner {
             self.unbind_flow(&owner.flow, number);
         }
-        entry.queue.into_last_packets(now, max_age)
+        entry.queue.into_segments(now)
     }
 
-    /// Resets the dedicated streams that hold packets, and returns the last packets of their TCP flows.
+    /// Resets the dedicated streams that hold packets, and returns those with which all TCP flows continue.
     pub fn remove_waiting_streams(&mut self, now: Instant) -> Vec<OwnedPacket> {
-        self.remove_streams(now, |queue, _| queue.is_dedicated && queue.held_bytes() > 0)
+        let mut packets =
+            self.remove_streams(now, |queue, _| queue.is_dedicated && queue.held_bytes() > 0);
+        for entry in self.entries.values_mut() {
+            packets.extend(entry.queue.take_segments(now, |_| true));
+        }
+        packets
     }
 
     /// A flow to which the rules now give another class gets another stream with its next packet.
@@ -408,7 +408,7 @@ impl<O: StreamOpener> Pool<O> {
             let is_default = default_classes.contains(&class)
                 && (self.groups.get(&(class, entry.kind)))
                     .is_some_and(|group| group.shared[0] == Some(*number));
-            if entry.queue.held_bytes() > 0 {
+            if !entry.queue.is_idle() {
                 if entry.is_probed() {
                     entry.probe_time = now;
                 }
@@ -429,7 +429,7 @@ impl<O: StreamOpener> Pool<O> {
             self.release_stream(now, number);
         }
         for number in idle_streams {
-            self.remove_stream(now, number, MAX_LAST_PACKET_AGE);
+            self.remove_stream(now, number);
         }
         self.open_default_streams(now, context);
         self.announce_stalled_classes(now, context);
@@ -473,7 +473,7 @@ impl<O: StreamOpener> Pool<O> {
             matches(&entry.queue, &self.paths[entry.queue.class.index()]).then_some(*number)
         }));
         (numbers.into_iter())
-            .flat_map(|number| self.remove_stream(now, number, MAX_LAST_PACKET_AGE))
+            .flat_map(|number| self.remove_stream(now, number))
             .collect()
     }
 

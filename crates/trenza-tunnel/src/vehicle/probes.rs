@@ -1,7 +1,7 @@
 //! Asks a device whether it has a TCP connection that the filter does not know, as after a restart.
 //!
-//! Invariant: until the device has answered, it gets no byte that the backend has chosen but the addresses, ports
-//! and sequence numbers, and the backend learns only that a device has refused its data.
+//! Invariant: until the device has answered, it gets no byte that the backend has chosen but the addresses, ports,
+//! sequence numbers, window and timestamps, and the backend learns only that a device has refused its data.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,11 +11,15 @@ use trenza_proto::Instant;
 use crate::counters::{Counters, DropReason};
 use crate::flow::{Direction, FlowKey};
 use crate::io::StreamKey;
-use crate::packet::reset::build_acknowledgment;
+use crate::packet::reset::build_probe;
 use crate::packet::{OwnedPacket, Packet};
 
 /// How long a segment waits for the device's answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Only a probe below the device's window draws an ACK (RFC 9293 section 3.10.7.4), and connection tracking on the way
+/// accepts none that is far below. The segment may follow lost ones, so its probes lie further and further before it.
+const PROBE_DISTANCES: [u32; 5] = [1, 1 << 14, 1 << 16, 1 << 19, 1 << 23];
+const PROBE_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_HELD_BYTES: usize = 256 << 10;
 const MAX_HELD_COUNT: usize = 256;
 
@@ -26,6 +30,8 @@ struct HeldSegment {
     packet: OwnedPacket,
     length: usize,
     has_data: bool,
+    /// The index in [`PROBE_DISTANCES`] of the next probe, for the first segment of a flow that is not refused.
+    probe_index: Option<usize>,
 }
 
 #[derive(Default)]
@@ -54,16 +60,20 @@ impl Probes {
             packet: packet.to_owned(),
             length,
             has_data: packet.get_sequence().1 > 0,
+            probe_index: is_first.then_some(1),
         });
         self.remove_old(now, counters);
-        // Like a keep-alive, it draws an ACK (RFC 9293 section 3.8.4), and connection tracking on the way accepts it.
-        let numbers = (packet.headers.get_tcp()).map_or((0, 0), |tcp| {
-            (
-                tcp.sequence.wrapping_sub(1),
-                tcp.acknowledgment.unwrap_or(0),
-            )
-        });
-        is_first.then(|| build_acknowledgment(&flow, Direction::Downlink, numbers))?
+        is_first.then(|| build_probe(packet, PROBE_DISTANCES[0]))?
+    }
+
+    /// The further probes that are due.
+    pub fn take_probes(&mut self, now: Instant) -> Vec<OwnedPacket> {
+        Vec::from_iter(self.held.iter_mut().filter_map(|held| {
+            let is_due = |index: &usize| now >= held.arrival_time + PROBE_INTERVAL * *index as u32;
+            let index = held.probe_index.filter(is_due)?;
+            held.probe_index = Some(index + 1);
+            build_probe(&held.packet.as_packet(), *PROBE_DISTANCES.get(index)?)
+        }))
     }
 
     /// Returns the segments that have waited for this `packet` from the device.
@@ -71,6 +81,10 @@ impl Probes {
         let flow = packet.get_flow(Direction::Uplink);
         let is_answer =
             (packet.headers.get_tcp()).is_some_and(|tcp| !tcp.is_reset && !tcp.is_opening);
+        if !is_answer {
+            let refused = self.held.iter_mut().filter(|held| held.flow == flow);
+            refused.for_each(|held| held.probe_index = None);
+        }
         if !is_answer || self.held.iter().all(|held| held.flow != flow) {
             return Vec::new();
         }

@@ -1,9 +1,9 @@
-//! Repeats the last segment of each TCP flow that has lost its stream or gets no answers.
+//! Repeats the segments that have lost their stream, and the last one of each TCP flow that gets no answers.
 //!
 //! The vehicle cannot see when the backend stops routing to a failed hub. A repeated segment draws an ACK
 //! as soon as one can arrive, instead of at the sender's backed-off timeout.
 //!
-//! Invariant: a flow has at most one repetition in the tunnel, so a queue never causes more of them.
+//! Invariant: a flow has at most one repetition for a missing answer in the tunnel, so a queue never causes more of them.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -12,12 +12,12 @@ use trenza_proto::Instant;
 
 use crate::flow::{Direction, FlowKey};
 use crate::packet::{OwnedPacket, Packet};
-use crate::queue::MAX_LAST_PACKET_AGE;
+use crate::segments::{MAX_SEGMENT_AGE, Segments};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// With this, the segment's age and its stream's deadline, it still arrives within two minutes.
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(12);
 const MAX_FLOW_COUNT: usize = 256;
+const MAX_LOST_BYTES: usize = 512 << 10;
 
 struct Repeat {
     packet: OwnedPacket,
@@ -28,8 +28,10 @@ struct Repeat {
 #[derive(Default)]
 pub(super) struct Repeats {
     segments: HashMap<FlowKey, Repeat>,
-    /// Lost ACKs and RSTs, with the time of their loss. Nothing answers them, so each is sent once.
-    unanswerable: Vec<(OwnedPacket, Instant)>,
+    /// The packets that wait for a stream.
+    lost: Segments,
+    /// When they may next be offered, since each new stream to a failed hub returns them.
+    pub lost_retry_time: Instant,
 }
 
 impl Repeats {
@@ -40,40 +42,46 @@ impl Repeats {
             .segments
             .remove(&flow)
             .map_or(start_time, |each| each.next_time);
-        self.insert_repeat(now, packet.to_owned(), next_time);
+        self.insert_repeat(now, packet, next_time);
     }
 
-    /// Repeats `packets` at once. One that is itself a repetition keeps its end time.
-    pub fn record_losses(&mut self, now: Instant, packets: impl IntoIterator<Item = OwnedPacket>) {
-        for mut packet in packets {
-            let lost = packet.as_packet();
-            let is_answerable = lost.headers.get_tcp().is_some_and(|tcp| {
-                !tcp.is_reset && (tcp.is_syn || tcp.is_fin || lost.headers.payload_length > 0)
-            });
-            if !is_answerable {
-                if self.unanswerable.len() < MAX_FLOW_COUNT {
-                    self.unanswerable.push((packet, now));
-                }
-            } else if let Some(repeat) = self.segments.get_mut(&lost.get_flow(Direction::Uplink)) {
-                repeat.next_time = repeat.next_time.min(now + REPEAT_INTERVAL);
-            } else {
-                self.insert_repeat(now, packet, now);
-            }
-        }
+    /// Keeps `packet` for [`send_lost`](Self::send_lost), if it is TCP.
+    pub fn record_loss(&mut self, now: Instant, packet: &Packet) {
+        self.lost.insert_waiting(now, packet, MAX_LOST_BYTES);
     }
 
-    pub fn take_unanswerable(&mut self, now: Instant) -> Vec<OwnedPacket> {
-        let packets = self.unanswerable.drain(..);
-        Vec::from_iter(
-            packets.filter_map(|(packet, time)| (now - time < REPEAT_TIMEOUT).then_some(packet)),
-        )
+    pub fn record_losses(&mut self, now: Instant, packets: Vec<OwnedPacket>) {
+        (packets.into_iter()).for_each(|mut packet| self.record_loss(now, &packet.as_packet()));
+    }
+
+    /// Forgets the flow of this RST from the device.
+    pub fn record_reset(&mut self, packet: &Packet) {
+        self.lost.record_reset(packet);
+        self.remove_flow(&packet.get_flow(Direction::Uplink));
     }
 
     pub fn remove_flow(&mut self, flow: &FlowKey) {
         self.segments.remove(flow);
     }
 
-    /// Offers each due packet to `send`, which returns whether it has sent it.
+    /// Offers each lost packet to `send`, which returns whether it has sent it. The repetitions follow.
+    pub fn send_lost(&mut self, now: Instant, mut send: impl FnMut(Packet) -> bool) {
+        if self.lost.is_empty() || now < self.lost_retry_time {
+            return;
+        }
+        self.lost_retry_time = now + REPEAT_INTERVAL;
+        for mut packet in self.lost.take_all(now) {
+            let is_sent = send(packet.as_packet());
+            let packet = packet.as_packet();
+            if !is_sent {
+                self.record_loss(now, &packet);
+            } else if packet.get_sequence().1 > 0 {
+                self.insert_repeat(now, &packet, now + REPEAT_INTERVAL);
+            }
+        }
+    }
+
+    /// Offers each due repetition to `send`, which returns whether it has sent it.
     pub fn send_due(&mut self, now: Instant, mut send: impl FnMut(Packet) -> bool) {
         self.segments.retain(|_, repeat| {
             let packet = repeat.packet.as_packet();
@@ -81,22 +89,21 @@ impl Repeats {
             if is_sent {
                 repeat.next_time = now + REPEAT_INTERVAL;
             }
-            // The entry stays while its last repetition could come back as a loss.
-            now <= repeat.end_time + MAX_LAST_PACKET_AGE
+            now < repeat.end_time
         });
     }
 
-    fn insert_repeat(&mut self, now: Instant, mut packet: OwnedPacket, next_time: Instant) {
-        if self.segments.len() < MAX_FLOW_COUNT {
-            let (flow, end_time) = (
-                packet.as_packet().get_flow(Direction::Uplink),
-                now + REPEAT_TIMEOUT,
-            );
-            self.segments.entry(flow).or_insert(Repeat {
+    fn insert_repeat(&mut self, now: Instant, packet: &Packet, next_time: Instant) {
+        let flow = packet.get_flow(Direction::Uplink);
+        if self.segments.len() < MAX_FLOW_COUNT || self.segments.contains_key(&flow) {
+            let mut packet = packet.to_owned();
+            let entry_time = *packet.entry_time.get_or_insert(now);
+            let repeat = Repeat {
                 packet,
                 next_time,
-                end_time,
-            });
+                end_time: (now + REPEAT_TIMEOUT).min(entry_time + MAX_SEGMENT_AGE),
+            };
+            self.segments.insert(flow, repeat);
         }
     }
 }

@@ -14,7 +14,7 @@ use super::pool::{Context, Pool};
 use super::repeats::Repeats;
 use crate::counters::DropReason;
 use crate::edge::Edge;
-use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey, FlowKind};
+use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey};
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::MAX_HUB_COUNT;
 use crate::packet::icmp::Refusal;
@@ -153,9 +153,7 @@ impl<O: StreamOpener> Uplink<O> {
         }
         let is_segment = packet.headers.payload_length > 0 && packet.count_segments() == 1;
         match packet.headers.get_tcp() {
-            Some(tcp) if tcp.is_reset => self
-                .repeats
-                .remove_flow(&packet.get_flow(Direction::Uplink)),
+            Some(tcp) if tcp.is_reset => self.repeats.record_reset(&packet),
             Some(_) if is_segment && self.pools.len() > 1 => {
                 self.repeats
                     .record_segment(now, &packet, now + ANSWER_MARGIN + 2 * self.rtt);
@@ -173,6 +171,9 @@ impl<O: StreamOpener> Uplink<O> {
         }
         if now - *self.failure_time.get_or_insert(now) >= SESSION_TIMEOUT {
             edge.refuse_packet(now, &packet, Refusal::Unreachable, device);
+            if !packet.is_opening() {
+                self.repeats.record_loss(now, &packet);
+            }
         } else if self.waiting_bytes >= MAX_WAITING_BYTES {
             edge.counters.record_drop(DropReason::Overflow);
         } else {
@@ -197,8 +198,7 @@ impl<O: StreamOpener> Uplink<O> {
 
     pub fn remove_stream(&mut self, now: Instant, key: StreamKey) {
         let pool = self.pools.iter_mut().find(|pool| pool.hub == key.hub);
-        let packets =
-            pool.map(|pool| pool.remove_stream(now, key.number, FlowKind::Tcp.expiry().deadline));
+        let packets = pool.map(|pool| pool.remove_stream(now, key.number));
         self.repeats.record_losses(now, packets.unwrap_or_default());
     }
 
@@ -358,19 +358,22 @@ impl<O: StreamOpener> Uplink<O> {
                 "the tunnel changes its connector"
             );
         }
+        if hub != self.active_hub {
+            self.repeats.lost_retry_time = Instant::ZERO;
+        }
         (self.active_hub, self.suspicion) = (hub, None);
     }
 
     fn send_repeats(&mut self, now: Instant) {
-        let Some(pool) = self.find_active_index().map(|index| &mut self.pools[index]) else {
-            return self.repeats.send_due(now, |_| false);
-        };
-        self.repeats.send_due(now, |packet| {
-            !pool.may_hold_packets(&packet.get_flow(Direction::Uplink))
-                && pool.send_packet(now, &mut self.context, packet).is_none()
+        let mut repeats = std::mem::take(&mut self.repeats);
+        repeats.send_lost(now, |packet| self.try_send(now, packet).is_none());
+        let mut pool = self.find_active_index().map(|index| &mut self.pools[index]);
+        repeats.send_due(now, |packet| {
+            pool.as_mut().is_some_and(|pool| {
+                !pool.may_hold_packets(&packet.get_flow(Direction::Uplink))
+                    && pool.send_packet(now, &mut self.context, packet).is_none()
+            })
         });
-        for mut packet in self.repeats.take_unanswerable(now) {
-            pool.send_packet(now, &mut self.context, packet.as_packet());
-        }
+        self.repeats = repeats;
     }
 }

@@ -66,6 +66,8 @@ impl StreamOpener for Opener {
 struct OpenStream {
     key: StreamKey,
     class: Class,
+    expiry: Expiry,
+    claim: Arc<SessionClaim>,
     hub_stream: HubStream<Sender>,
     /// The uplink and the downlink.
     buffers: [Weak<RefCell<Buffer>>; 2],
@@ -85,6 +87,8 @@ pub struct Testbed {
     /// Nothing of other streams arrives.
     pub is_delivered: fn(HubId, Class) -> bool,
     streams: Vec<OpenStream>,
+    /// Those of crashed processes.
+    dead_streams: Vec<OpenStream>,
 }
 
 impl Testbed {
@@ -110,6 +114,7 @@ impl Testbed {
             opened_count: 0,
             is_delivered: |_, _| true,
             streams: Vec::new(),
+            dead_streams: Vec::new(),
         }
     }
 
@@ -126,9 +131,30 @@ impl Testbed {
 
     /// Like [`restart_vehicle`](Self::restart_vehicle), but the hub keeps the former process's streams.
     pub fn crash_vehicle(&mut self) {
-        self.streams.clear();
+        self.dead_streams.append(&mut self.streams);
         self.claim = SessionClaim::new(build_claim());
         self.restart_vehicle(build_vehicle_options());
+    }
+
+    /// Replaces the hub by one that inherits its streams.
+    pub fn upgrade_hub(&mut self) {
+        let get_id = |sender: &Sender| Rc::as_ptr(&sender.0);
+        let (snapshot, hub) = (
+            self.hub.take_snapshot(self.now, get_id),
+            Hub::new(build_hub_options()),
+        );
+        hub.add_claim(&build_claim());
+        for id in snapshot.list_stream_ids() {
+            let mut streams = self.streams.iter_mut().chain(&mut self.dead_streams);
+            let stream = streams
+                .find(|each| each.buffers[1].as_ptr() == *id)
+                .unwrap();
+            let sender = Sender(stream.buffers[1].upgrade().unwrap());
+            stream.hub_stream =
+                hub.add_stream(self.now, &stream.claim, stream.class, stream.expiry, sender);
+        }
+        hub.restore(self.now, snapshot, get_id);
+        self.hub = hub;
     }
 
     pub fn advance(&mut self, duration: Duration) {
@@ -214,6 +240,8 @@ impl Testbed {
             self.streams.push(OpenStream {
                 key,
                 class,
+                expiry,
+                claim: Arc::clone(&self.claim),
                 buffers: [uplink, Rc::downgrade(&sender.0)],
                 hub_stream: (self.hub).add_stream(self.now, &self.claim, class, expiry, sender),
             });

@@ -4,6 +4,7 @@ mod classes;
 mod direct;
 mod feeds;
 mod isolation;
+mod losses;
 #[allow(dead_code)]
 #[path = "../../../trenza-proto/tests/protocol/network.rs"]
 mod network;
@@ -17,3 +18,4 @@ mod reloads;
 mod simulated;
 mod steps;
 mod streams;
+mod upgrades;

@@ -228,12 +228,7 @@ impl Acceptor {
     }
 
     /// Runs a stream of the table on the current runtime, and removes it at its end.
-    pub(super) fn start_stream(
-        &self,
-        owner: String,
-        id: ResumableId,
-        driver: &Driver,
-    ) -> (Sender, Receiver) {
+    pub(super) fn spawn_stream(&self, owner: String, id: ResumableId, driver: &Driver) {
         let (table, run_stream) = (Arc::clone(&self.table), driver.run());
         let registration =
             scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
@@ -241,7 +236,6 @@ impl Acceptor {
             run_stream.await;
             drop(registration);
         });
-        create_halves(driver)
     }
 
     /// A stream whose first attachment `is_reset` uses up its number, and never reaches the application.
@@ -270,7 +264,8 @@ impl Acceptor {
             state.pause_timer = Some(Arc::clone(&timer));
             (state.stream).set_pause_source(move || timer.find_pause_end());
         }
-        let (sender, receiver) = self.start_stream(owner.to_owned(), id, &driver);
+        let (sender, receiver) = create_halves(&driver);
+        self.spawn_stream(owner.to_owned(), id, &driver);
         Ok((
             driver,
             Accepted::Stream {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trenza_proto::resumable::Stream;
 
 use super::driver::{Driver, read_clock};
+use super::halves::create_halves;
 use super::{
     Acceptor, InvalidSnapshot, Receiver, ResumableId, Sender, SessionSnapshot, StreamSnapshot,
 };
@@ -100,8 +101,18 @@ impl RestoredStream {
 
     /// Runs the stream's task on the current runtime. Halves that are dropped reset an open stream.
     pub fn start(self) -> (Sender, Receiver) {
+        let (halves, start_task) = self.split();
+        start_task();
+        halves
+    }
+
+    /// Like [`start`](Self::start), for a caller that writes before it knows the runtime. The function runs the task.
+    pub fn split(self) -> ((Sender, Receiver), impl FnOnce() + Send) {
         let id = self.driver.lock().stream.id();
-        self.acceptor.start_stream(self.owner, id, &self.driver)
+        let halves = create_halves(&self.driver);
+        (halves, move || {
+            self.acceptor.spawn_stream(self.owner, id, &self.driver)
+        })
     }
 }
 

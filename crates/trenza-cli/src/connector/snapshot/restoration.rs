@@ -12,7 +12,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 use tracing::warn;
 use trenza::Class;
-use trenza::resumable::{RestoredStream, ResumableId, SavedStream, StreamKind};
+use trenza::resumable::{Receiver, ResumableId, SavedStream, Sender, StreamKind};
 use trenza_forward::service::{Origin, SocketSnapshot};
 use trenza_linux::exec::{Inheritance, MemoryFile};
 
@@ -30,6 +30,8 @@ const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 type Relay = (StreamRequest, Option<(OwnedFd, SocketSnapshot)>);
 /// A vehicle and a service.
 type BacklogKey = (String, Name);
+/// Runs a restored stream on the current runtime.
+type Starter = Box<dyn FnOnce(&ConnectorContext) + Send>;
 type Backlog = Vec<(InheritedStream, Extents)>;
 
 /// A stream that owns its socket, and that the acceptor does not know yet.
@@ -46,12 +48,16 @@ struct InheritedStream {
 /// a new stream does, so that its bytes need not change threads.
 #[derive(Default)]
 pub struct WaitingStreams {
-    streams: Mutex<HashMap<ResumableId, (RestoredStream, Option<Relay>)>>,
+    streams: Mutex<HashMap<ResumableId, Starter>>,
     /// Each is cancelled and removed once its streams are in `streams`.
     backlogs: Mutex<HashMap<BacklogKey, CancellationToken>>,
 }
 
 impl Snapshot {
+    pub fn take_tunnel_queues(&self, inheritance: &mut Inheritance) -> Vec<OwnedFd> {
+        (self.additions.tunnel.as_ref()).map_or_else(Vec::new, |each| each.take_queues(inheritance))
+    }
+
     /// Adds the sessions, streams and services' states to `context`, which must not serve a connection yet.
     pub fn restore(self, context: &Arc<ConnectorContext>, inheritance: &mut Inheritance) {
         context.services.restore_health(self.additions.services);
@@ -72,6 +78,9 @@ impl Snapshot {
                 }
                 None => stream.restore(context),
             }
+        }
+        if let Some(tunnel) = &context.tunnel {
+            tunnel.resume(self.additions.tunnel);
         }
         let tokens = backlogs.keys().map(|key| (key.clone(), Default::default()));
         *context.waiting_streams.backlogs.lock().unwrap() = tokens.collect();
@@ -155,8 +164,35 @@ impl InheritedStream {
         if self.service.is_some() && self.saved.snapshot.kind() == StreamKind::Bytes {
             stream.withhold_end();
         }
-        let mut streams = context.waiting_streams.streams.lock().unwrap();
-        streams.insert(self.saved.snapshot.id(), (stream, self.relay));
+        let (id, (halves, start_task)) = (self.saved.snapshot.id(), stream.split());
+        let tunnel = (context.tunnel.as_ref()).filter(|_| self.service == Some(Name::tunnel()));
+        let starter: Starter = match (tunnel, self.relay) {
+            // The backend's packets enter it before it has a worker.
+            (Some(tunnel), Some((request, _))) => {
+                let claim = tunnel.restore_claim(id.session, &request);
+                let task = tunnel.add_stream(&claim, request, halves);
+                Box::new(move |_| {
+                    start_task();
+                    drop(task.map(tokio::spawn));
+                })
+            }
+            (_, relay) => Box::new(move |context| {
+                start_task();
+                if let Some(relay) = relay {
+                    start_relay(context, relay, halves);
+                }
+            }),
+        };
+        (context.waiting_streams.streams.lock().unwrap()).insert(id, starter);
+    }
+}
+
+fn start_relay(context: &ConnectorContext, (request, socket): Relay, halves: (Sender, Receiver)) {
+    let connection = socket.map(|(descriptor, snapshot)| {
+        (context.services).restore_socket(&request.service, &request.origin, descriptor, snapshot)
+    });
+    if let Ok(connection) = connection.transpose().inspect_err(log_reset) {
+        context.streams.spawn_relay(request, connection, halves);
     }
 }
 
@@ -172,23 +208,9 @@ impl WaitingStreams {
 
     /// Starts the stream `id` on the current runtime, if it is waiting.
     pub fn start_stream(&self, context: &ConnectorContext, id: ResumableId) {
-        let Some((stream, relay)) = self.streams.lock().unwrap().remove(&id) else {
-            return;
-        };
-        let halves = stream.start();
-        let Some((request, socket)) = relay else {
-            return;
-        };
-        let connection = socket.map(|(descriptor, snapshot)| {
-            (context.services).restore_socket(
-                &request.service,
-                &request.origin,
-                descriptor,
-                snapshot,
-            )
-        });
-        if let Ok(connection) = connection.transpose().inspect_err(log_reset) {
-            context.streams.spawn_relay(request, connection, halves);
+        let starter = self.streams.lock().unwrap().remove(&id);
+        if let Some(start) = starter {
+            start(context);
         }
     }
 

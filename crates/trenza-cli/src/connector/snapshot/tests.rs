@@ -77,9 +77,38 @@ fn create_snapshot() -> Snapshot {
             "backlog_file": 38,
             "omissions": [[{"session": ([11; 16]), "number": 0}, [create_extent(39), create_extent(42)]]],
             "services": [create_service("tcp", json!({"Ok": null})), create_service("udp", json!({"Err": "failed"}))],
+            "tunnel": create_tunnel_snapshot(),
         },
     });
     serde_json::from_value(snapshot).unwrap()
+}
+
+fn create_tunnel_snapshot() -> Value {
+    let age = json!({"secs": 46, "nanos": 47});
+    let flow = json!({"protocol": 6, "local": ["10.64.0.1", 48], "remote": ["fd00::1", 49]});
+    let offload = json!({"has_partial_checksum": true, "segment_size": 50});
+    let packet = json!({"buffer": [51], "offload": offload, "age": age});
+    let segments = json!([
+        [packet, "Held", 52],
+        [packet, "Expired", 53],
+        [packet, "Dropped", 54]
+    ]);
+    let held = json!({"end_offset": 55, "write_time": age, "length": 56, "packet_count": 57, "sequence": [58, 59]});
+    let queue = json!({
+        "is_dedicated": true, "held": [held], "confirmed_offset": 60, "copies": segments, "next_sequence": [flow, 61],
+    });
+    let peer = json!({
+        "streams": [[{"session": ([11; 16]), "number": 1}, queue, [flow]]], "rtt": age, "stalled_classes": 2,
+        "stalled_flows": [[flow, 1]], "wait_duration": age, "waiting": segments,
+        "introductions": {"flows": [[flow, age, age]], "refill_duration": age},
+    });
+    json!({
+        "queues": [62],
+        "hub": {"snapshot": {"peers": [["ambulance-001", peer]]}, "boot_time": age},
+        "claims": [{
+            "name": "ambulance-001", "networks": ["10.64.0.0/28"], "issue_time_s": 63, "is_valid": true, "chain": ["40"],
+        }],
+    })
 }
 
 /// The encoding has no field names, so the next release would misread any change within one version.
@@ -87,7 +116,7 @@ fn create_snapshot() -> Snapshot {
 fn the_encoding_changes_only_with_the_format_version() {
     let bytes = create_snapshot().encode().unwrap();
     let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
-    assert_eq!((FORMAT_VERSION, digest.as_str()), (2, "735aaf699ebd3f73"));
+    assert_eq!((FORMAT_VERSION, digest.as_str()), (3, "492aaa22c8eac81f"));
     assert_eq!(Snapshot::decode(&bytes).unwrap().encode().unwrap(), bytes);
 }
 
@@ -113,5 +142,5 @@ fn a_truncated_or_extended_snapshot_and_another_version_are_refused() {
     assert!(Snapshot::decode(&[&bytes[..], &[0]].concat()).is_err());
     bytes[0] += 1;
     let error = Snapshot::decode(&bytes).unwrap_err().to_string();
-    assert!(error.contains("has format 3"), "{error}");
+    assert!(error.contains("has format 4"), "{error}");
 }

@@ -6,12 +6,13 @@
 use std::collections::HashMap;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rustls::pki_types::UnixTime;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tracing::warn;
 use trenza::PeerIdentity;
 use trenza_linux::state_file::StateFile;
 use trenza_pki::NetworkClaim;
@@ -21,8 +22,8 @@ use trenza_tunnel::{Claim, HubTunnel, IpNet};
 /// How often a certificate is verified if neither the verifier changes nor the certificate expires.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(600);
 
-#[derive(Clone, Deserialize, Serialize)]
-struct Record {
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Record {
     name: Arc<str>,
     networks: Vec<IpNet>,
     issue_time_s: u64,
@@ -31,9 +32,12 @@ struct Record {
     /// The Unix time until which `is_valid` holds.
     #[serde(skip)]
     verified_until_s: u64,
+    /// When `is_valid` last changed, if this process has changed it.
+    #[serde(skip)]
+    change_time: Option<Instant>,
 }
 
-#[derive(Deserialize, Serialize)]
+#[derive(Debug, Deserialize, PartialEq, Serialize)]
 struct Certificate(#[serde(with = "hex")] Vec<u8>);
 
 impl Record {
@@ -56,6 +60,7 @@ impl Record {
             (true, false) => data_path.remove_claim(&self.to_claim()),
             _ => return false,
         }
+        self.change_time = Some(Instant::now());
         true
     }
 }
@@ -65,6 +70,8 @@ pub struct Claims {
     /// By the vehicle's name.
     records: Mutex<HashMap<Arc<str>, Vec<Record>>>,
     change: Notify,
+    /// The file has every earlier change.
+    save_time: Mutex<Option<Instant>>,
 }
 
 impl Claims {
@@ -86,6 +93,38 @@ impl Claims {
             file,
             records: Mutex::new(records),
             change: Notify::new(),
+            save_time: Mutex::default(),
+        }
+    }
+
+    pub fn list_unsaved(&self) -> Vec<Record> {
+        let (save_time, records) = (
+            *self.save_time.lock().unwrap(),
+            self.records.lock().unwrap(),
+        );
+        let is_unsaved =
+            |each: &&Record| each.change_time.is_some() && each.change_time >= save_time;
+        records
+            .values()
+            .flatten()
+            .filter(is_unsaved)
+            .cloned()
+            .collect()
+    }
+
+    /// Takes a predecessor's [`list_unsaved`](Self::list_unsaved).
+    pub fn restore_records(&self, inherited: Vec<Record>, data_path: &HubTunnel) {
+        let mut records = self.records.lock().unwrap();
+        for mut record in inherited {
+            let is_valid = std::mem::take(&mut record.is_valid);
+            let records = records.entry(Arc::clone(&record.name)).or_default();
+            let record = match records.iter().position(|each| each.chain == record.chain) {
+                Some(index) => &mut records[index],
+                None => records.push_mut(record),
+            };
+            if record.set_validity(is_valid, data_path) {
+                self.change.notify_one();
+            }
         }
     }
 
@@ -114,6 +153,7 @@ impl Claims {
                     .map(|each| Certificate(each.to_vec())))
                 .collect(),
                 verified_until_s: 0,
+                change_time: None,
             }),
         };
         if record.set_validity(true, data_path) {
@@ -172,9 +212,12 @@ impl Claims {
     pub async fn save_changes(&self) {
         loop {
             self.change.notified().await;
-            let start = std::time::Instant::now();
+            let start = Instant::now();
             let records = Vec::from_iter(self.records.lock().unwrap().values().flatten().cloned());
-            self.file.save(records).await;
+            match self.file.try_save(records).await {
+                Ok(()) => *self.save_time.lock().unwrap() = Some(start),
+                Err(error) => warn!(%error, "cannot save a state file"),
+            }
             tokio::time::sleep((9 * start.elapsed()).min(Duration::from_secs(10))).await;
         }
     }
