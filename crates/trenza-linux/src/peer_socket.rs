@@ -22,8 +22,11 @@ const ATTRIBUTES_OFFSET: usize = 16 + 72;
 const MAX_REPLY_LENGTH: usize = 512;
 /// From linux/inet_diag.h.
 const INET_DIAG_SKMEMINFO: u16 = 7;
-/// An `nlattr`, and the values from `SK_MEMINFO_RMEM_ALLOC` to `SK_MEMINFO_DROPS`.
-const SKMEMINFO_LENGTH: usize = 4 + 9 * 4;
+const INET_DIAG_SHUTDOWN: u16 = 8;
+/// The offset of `SK_MEMINFO_DROPS` in its attribute.
+const DROP_COUNT_OFFSET: usize = 8 * 4;
+/// From net/sock.h: both directions are shut down.
+const SHUTDOWN_MASK: u8 = 3;
 /// The state of the socket that the kernel finds if only the port matches.
 const TCP_LISTEN: u8 = 10;
 /// From net/flow.h. It is the same in every network namespace.
@@ -50,10 +53,13 @@ pub fn count_peer_unread_bytes(
 }
 
 /// Whether a program still has the socket at `peer`, or `None` if that is not in this network namespace.
-/// A closed one has no inode (`sock_orphan`).
+/// A closed one has no inode (`sock_orphan`). While a close waits for `SO_LINGER`, it has only shut down both
+/// directions (`__tcp_close`), and reports no reset either.
 pub fn is_peer_open(local: SocketAddr, peer: SocketAddr) -> Option<bool> {
     let reply = send_request(&encode_request(libc::IPPROTO_TCP, 0, [peer, local], 0)).ok()?;
-    (reply[STATE_OFFSET] != TCP_LISTEN).then(|| (&reply[INODE_OFFSET..]).get_u32_ne() != 0)
+    let has_inode = (&reply[INODE_OFFSET..]).get_u32_ne() != 0;
+    let is_shut_down = find_attribute(&reply, INET_DIAG_SHUTDOWN) == Some(&[SHUTDOWN_MASK]);
+    (reply[STATE_OFFSET] != TCP_LISTEN).then_some(has_inode && !is_shut_down)
 }
 
 /// The unacknowledged bytes of the socket at `peer`, or `None` if that is not in this network namespace.
@@ -91,21 +97,26 @@ pub fn read_peer_datagram_queue(
         [local, peer],
         interface_index,
     ))?;
+    let drop_count = find_attribute(&reply, INET_DIAG_SKMEMINFO)
+        .and_then(|values| values.get(DROP_COUNT_OFFSET..)?.try_get_u32_ne().ok());
+    Ok(DatagramQueue {
+        unread_bytes: (&reply[QUEUE_OFFSET..]).get_u32_ne(),
+        drop_count: drop_count.ok_or(ErrorKind::NotFound)?,
+    })
+}
+
+/// Returns the payload of the `nlattr` of type `kind` in `reply`.
+fn find_attribute(reply: &[u8], kind: u16) -> Option<&[u8]> {
     let mut attributes = &reply[ATTRIBUTES_OFFSET..];
-    while let Some(mut attribute) = attributes.get(..SKMEMINFO_LENGTH) {
-        let length = usize::from(attribute.get_u16_ne()).max(1);
-        if attribute.get_u16_ne() == INET_DIAG_SKMEMINFO {
-            let [.., drop_count] = [(); 9].map(|()| attribute.get_u32_ne());
-            return Ok(DatagramQueue {
-                unread_bytes: (&reply[QUEUE_OFFSET..]).get_u32_ne(),
-                drop_count,
-            });
+    loop {
+        let mut header = attributes.get(..4)?;
+        let length = usize::from(header.get_u16_ne());
+        let payload = attributes.get(4..length)?;
+        if header.get_u16_ne() == kind {
+            return Some(payload);
         }
-        attributes = attributes
-            .get(length.next_multiple_of(4)..)
-            .unwrap_or_default();
+        attributes = attributes.get(length.next_multiple_of(4)..)?;
     }
-    Err(ErrorKind::NotFound.into())
 }
 
 /// The index of the interface that has `ip`, if that is in this network namespace. The lookup of a

@@ -286,6 +286,34 @@ fn messages_that_wait_for_a_gateway_keep_their_order() {
     }
 }
 
+/// Flow control hides the FIN, and the close would not report a reset.
+#[test]
+fn a_message_whose_close_lingers_outlasts_a_refusal() {
+    for has_connector in [false, true] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let forward = add_extra_forward(&mut testbed);
+        let address = SocketAddr::from((testbed.ip(), 31000));
+        add_service_at(&mut testbed, address, has_connector);
+        testbed.start().unwrap();
+        set_outages(&mut testbed, &[0], &Direction::BOTH);
+        std::thread::sleep(Duration::from_secs(2));
+        let (mut client, message) = (connect(forward), generate_bytes(2_000_000));
+        (SockRef::from(&client).set_linger(Some(WAIT_TIMEOUT))).unwrap();
+        (SockRef::from(&client).set_send_buffer_size(2_000_000)).unwrap();
+        client.set_nonblocking(true).unwrap();
+        let length = client.write(&message).unwrap();
+        let close = std::thread::spawn(move || drop(client));
+        set_outages(&mut testbed, &[0], &[]);
+        std::thread::sleep(Duration::from_secs(4));
+        let listener = TcpListener::bind(address).unwrap();
+        (SockRef::from(&listener).set_read_timeout(Some(WAIT_TIMEOUT))).unwrap();
+        let read_message = || read_to_end(&retry_interrupted(|| listener.accept()).unwrap().0);
+        let received = std::iter::repeat_with(read_message).find(|each| !each.is_empty());
+        assert!(received.unwrap() == message[..length]);
+        close.join().unwrap();
+    }
+}
+
 /// The idle satellite link takes seconds to fail. A message that left meanwhile would be in doubt after the crash.
 #[test]
 fn messages_early_in_an_outage_outlast_a_crash_in_order_beside_an_idle_backup_link() {
