@@ -189,17 +189,14 @@ impl Forward {
         }
         let lease = self.dialer.acquire().await?;
         let (connection, end) = (&lease.connection, UplinkEnd::default());
-        let timeout = state.backlog.get_max_age();
         state.mobility.record_connection(connection);
         let mobility = state.mobility;
-        let stop_when_evicted = async {
-            self.dialer.wait_for_eviction(&lease).await;
-            end.stop.cancel();
-            sleep(timeout).await;
-        };
         // It has no timeout, since a slow gateway's datagrams must not arrive after those of the next.
         let stop_for_move = async {
-            self.wait_for_move(connection, mobility).await;
+            tokio::select! {
+                () = self.dialer.wait_for_eviction(&lease) => {}
+                () = self.wait_for_move(connection, mobility) => {}
+            }
             end.stop.cancel();
             sleep(Duration::from_millis(self.config.deadline_ms.into())).await;
             end.discard.cancel();
@@ -224,7 +221,6 @@ impl Forward {
                 result.map(drop).inspect_err(|error| self.dialer.check_for_refusal(&lease, error))
             }
             never = stop_for_move => match never {},
-            () = stop_when_evicted => bail!("the gateway did not end the flow within {timeout:?}"),
         }
     }
 

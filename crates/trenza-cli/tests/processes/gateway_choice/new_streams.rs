@@ -261,6 +261,15 @@ fn video_and_an_upload_leave_a_former_gateway_with_its_own_store_once_it_is_over
 
 #[test]
 fn video_stays_in_order_when_it_leaves_a_gateway_that_is_slower_than_its_deadline() {
+    check_order_at_slow_gateway(false);
+}
+
+#[test]
+fn video_stays_in_order_when_it_leaves_a_slow_gateway_that_drains() {
+    check_order_at_slow_gateway(true);
+}
+
+fn check_order_at_slow_gateway(is_drained: bool) {
     let mut testbed = create_clean_testbed(2, 12, 8);
     let [forward, service] = add_udp_forward(&mut testbed, 0, Some(300));
     let (service, client) = (bind_socket(service), bind_socket((testbed.ip(), 0).into()));
@@ -269,7 +278,8 @@ fn video_stays_in_order_when_it_leaves_a_gateway_that_is_slower_than_its_deadlin
     set_gateways(&mut testbed, [old]);
     testbed.start().unwrap();
     service.set_nonblocking(true).unwrap();
-    let (mut sent_count, mut received) = (0u32, Vec::new());
+    // A flow that looks like RTP moves only at a drain.
+    let (mut sent_count, mut received) = (u32::from(is_drained) << 31, Vec::new());
     // Returns the number of sources so far.
     let mut send_datagrams = |count| {
         for _ in 0..count {
@@ -287,6 +297,9 @@ fn video_stays_in_order_when_it_leaves_a_gateway_that_is_slower_than_its_deadlin
     wait_until("the first datagram", || send_datagrams(1) == 1);
     set_gateways(&mut testbed, [new]);
     testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    if is_drained {
+        testbed.gateways[0].send_signal(Signal::TERM).unwrap();
+    }
     wait_until("the flow's move", || {
         testbed.gateways[0].send_signal(Signal::STOP).unwrap();
         send_datagrams(120);

@@ -20,6 +20,11 @@ const CATCH_UP_FACTOR: u32 = 4;
 const MAX_REALTIME_SPACING: Duration = Duration::from_micros(500);
 /// Shorter pacing delays are carried over to the next datagram.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// A backlog that was woken this late makes up for it in one burst, since its thread may run only in slices.
+/// That is 0.1 s of the flow, which fits a default receive buffer at 8 Mbit/s.
+const MAX_WAKE_DELAY: Duration = Duration::from_millis(25);
+/// The time for that burst.
+const BURST_DURATION: Duration = Duration::from_millis(5);
 /// What every kernel with `UDP_SEGMENT` accepts in one call (udp(7)).
 const MAX_SEGMENT_COUNT: usize = 64;
 const MAX_BATCH_LENGTH: usize = 65_507;
@@ -34,6 +39,8 @@ pub struct DatagramWriter {
     class: ClassName,
     counters: Arc<TrafficCounters>,
     due_time: Instant,
+    /// The end of the burst after the latest pacing delay, or `None` during that delay.
+    burst_end_time: Option<Instant>,
     batch: Option<Batch>,
     /// Datagrams of at least this length are sent singly, because the route cannot segment them.
     segment_length_limit: usize,
@@ -80,6 +87,7 @@ impl DatagramWriter {
             class,
             counters: Arc::clone(counters),
             due_time: Instant::now(),
+            burst_end_time: Some(Instant::now()),
             batch: None,
             segment_length_limit: usize::MAX,
         }
@@ -97,8 +105,13 @@ impl DatagramWriter {
             ClassName::Realtime => (interval / CATCH_UP_FACTOR).min(MAX_REALTIME_SPACING),
             _ => interval / CATCH_UP_FACTOR,
         };
-        let due_time = (self.due_time + spacing).max(now - 2 * TIMER_RESOLUTION);
+        let max_lag = match now < *self.burst_end_time.get_or_insert(now + BURST_DURATION) {
+            true => MAX_WAKE_DELAY,
+            false => 2 * TIMER_RESOLUTION,
+        };
+        let due_time = (self.due_time + spacing).max(now - max_lag);
         if due_time > now + TIMER_RESOLUTION {
+            self.burst_end_time = None;
             self.try_flush()?;
             return Err(WriteBlock::Paced(due_time));
         } else if !self.can_append(self.prefix.len() + payload.remaining()) {
@@ -214,4 +227,34 @@ fn is_segmentation_error(error: &io::Error) -> bool {
         error.raw_os_error(),
         Some(libc::EMSGSIZE | libc::EINVAL | libc::EIO)
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::relay::udp::{DatagramSocket, Peer, create_socket};
+
+    const INTERVAL: Duration = Duration::from_millis(5);
+
+    /// Returns how many datagrams of a backlog leave in 1 s, if the thread runs for `run_ms` of every 50.
+    fn count_written_datagrams(run_ms: u64) -> usize {
+        let address = ([127, 0, 0, 1], 0).into();
+        let socket = DatagramSocket::bind(create_socket(address).unwrap(), address).unwrap();
+        let (remote, local) = (socket.local_addr().unwrap(), None);
+        let socket = FlowSocket::Forward(Arc::new(socket), Peer { remote, local });
+        let mut writer = DatagramWriter::new(&socket, ClassName::Video, &Arc::default());
+        let start = Instant::now();
+        let times_ms = (0..1000).filter(|time_ms| time_ms % 50 < run_ms);
+        let counts = times_ms.map(|time_ms| {
+            let now = start + Duration::from_millis(time_ms);
+            std::iter::from_fn(|| writer.try_write(now, INTERVAL, &[0][..]).ok()).count()
+        });
+        counts.sum()
+    }
+
+    #[tokio::test]
+    async fn a_backlog_shrinks_on_a_thread_that_runs_in_slices() {
+        assert!((790..=810).contains(&count_written_datagrams(50)));
+        assert!((400..=810).contains(&count_written_datagrams(8)));
+    }
 }
