@@ -8,6 +8,7 @@ If they sent 20 kB/s and had connected in an outage, the last began 3.0 s after 
 **Cause.** A full socket hides a FIN, so each counted as a [long message](messages-begun-late-in-a-drain.md), and two of those fill the window. The budget for reading ahead covers only one endless stream.
 
 **Fix.** A connection that lacks room reads ahead at once, for as long as its client sends at a LAN's rate, and for at most 0.5 s. Unless that finds a FIN, it begins, and does not count against later messages.
+One that had room stops counting after 2 s without a FIN; without that, the test's message once waited behind two such streams.
 The five now begin within 1.5 s, and 0.4 s after the outage.
 
 **Cost.** A closed remote client's message that takes over 0.5 s to cross its LAN begins beside others, so a node's stop can cut off more of them.

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::time::Instant;
 use trenza_forward::relay::stream::ByteSender;
 use trenza_forward::relay::tcp::MAX_MESSAGE_LENGTH;
 
@@ -18,6 +19,8 @@ const MAX_STREAM_CHARGE: u64 = 64 << 10;
 const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval while none arrives.
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// After this time in transit, a connection whose client is not known to have closed delays no message.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct RecordSender<'a, S> {
     sender: S,
@@ -26,6 +29,7 @@ pub struct RecordSender<'a, S> {
     length: Option<u64>,
     acknowledged_length: AtomicU64,
     is_finished: bool,
+    start_time: Instant,
 }
 
 impl<'a, S> RecordSender<'a, S> {
@@ -36,6 +40,7 @@ impl<'a, S> RecordSender<'a, S> {
             length: Some(0),
             acknowledged_length: AtomicU64::new(0),
             is_finished: false,
+            start_time: Instant::now(),
         }
     }
 
@@ -59,6 +64,7 @@ impl<S: ByteSender> RecordSender<'_, S> {
             return false;
         };
         let length = total.saturating_sub(self.count_unacknowledged_bytes());
+        (self.record.is_probed).fetch_or(self.start_time.elapsed() >= CLOSE_TIMEOUT, Relaxed);
         entry.record_lengths(self.record.estimate_message_length(), length);
         let has_progress = self.acknowledged_length.fetch_max(length, Relaxed) < length;
         if has_progress {
