@@ -16,6 +16,5 @@
 A confirmation alone does not end a period of refusals. A node of release 0.5 confirms a message just before it refuses it, and 100 messages were then sent 4,425 times in 10 s.
 
 **Cost.** One more report for each resumable connection, and one short stream for each direct one that asks. The kernel has no event for an acknowledgment, so the node looks after 5 ms, and then up to once a second.
-The agent cannot tell a connector's release, so a message to a service that stays silent and keeps its connection still counts as dropped if the node then fails.
 
 **Tests.** `messages_are_delivered_or_counted_at_a_nodes_crash`, `messages_are_delivered_or_counted_at_a_nodes_stop`.

@@ -107,6 +107,9 @@ pub enum Request {
         token: u64,
         stream: u64,
         node_id: Option<u16>,
+        /// Whether the answer may be [`Refusal::Delivered`], which release 0.5 does not know.
+        #[serde(default)]
+        accepts_delivered: bool,
     },
     /// Asks about a [`Request::Tcp`] stream of this connection. The gateway finishes its direction once the
     /// service's kernel has every byte, and resets it with [`SENDER_CLOSED_CODE`] if it never will.
@@ -243,6 +246,8 @@ pub enum Refusal {
     UnknownConnection = 11,
     #[error("the gateway still serves the stream")]
     OutcomePending = 12,
+    #[error("the service has got every byte of the stream")]
+    Delivered = 13,
     #[error("the connector that had the stream has ended")]
     ConnectorGone = CODE_PEER_GONE,
     #[error("the gateway cannot reach the connector")]
@@ -254,7 +259,7 @@ impl Refusal {
     pub fn precedes_delivery(self) -> bool {
         !matches!(
             self,
-            Self::ServiceUnreachable | Self::Unauthorized | Self::ConnectorGone
+            Self::ServiceUnreachable | Self::Unauthorized | Self::ConnectorGone | Self::Delivered
         )
     }
 

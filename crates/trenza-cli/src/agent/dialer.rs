@@ -30,7 +30,7 @@ use trenza_wire::status::{ConnectionState, ConnectionStatus};
 
 pub use self::lease::Lease;
 use self::pool::{Pool, PoolHandle};
-pub use self::record_search::RecordSearch;
+pub use self::record_search::{Outcome, RecordSearch};
 use self::selection::Fault;
 use self::task::DialerTask;
 use super::subscription::Target;

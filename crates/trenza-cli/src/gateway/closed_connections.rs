@@ -1,4 +1,4 @@
-//! Proof that a vehicle's stream reached no service, for an agent that has lost its connection.
+//! Proof that a vehicle's stream reached no service, or reached it whole, for an agent that has lost its connection.
 //!
 //! Invariant: a record proves a stream undelivered only once its connection accepts no further stream,
 //! and no task serves that one. Without a record, every stream is in doubt.
@@ -40,8 +40,11 @@ struct Record {
     #[serde(skip)]
     sockets: BTreeMap<u64, Weak<ProgramSocket>>,
     /// The latest streams that have ended before that, newest first.
-    #[serde(skip)]
+    #[serde(default)]
     truncated: VecDeque<u64>,
+    /// Whether every TCP stream that has ended undelivered is in `refused` or `truncated`.
+    #[serde(default)]
+    is_complete: bool,
     /// Present from the `Identify` request until the connection's last stream has been accepted.
     #[serde(skip)]
     connection: Option<Connection>,
@@ -58,8 +61,17 @@ impl Record {
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct ConnectionRecord(Arc<Mutex<Record>>);
+
+impl Default for ConnectionRecord {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Record {
+            is_complete: true,
+            ..Record::default()
+        })))
+    }
+}
 
 /// Its drop ends the stream in the record, so it must outlast everything that can write to a service.
 pub struct StreamRecord {
@@ -101,6 +113,12 @@ impl StreamRecord {
         record.open.insert(self.id, is_exposed);
     }
 
+    /// The stream counts as exposed, and no socket will show its delivery.
+    pub fn set_unverified(&self) {
+        self.set_exposed(true);
+        self.connection.0.lock().unwrap().is_complete = false;
+    }
+
     /// The stream has its `socket`, and is exposed from now on.
     pub fn set_socket(&self, socket: &Arc<ProgramSocket>) {
         let mut record = self.connection.0.lock().unwrap();
@@ -117,6 +135,8 @@ impl StreamRecord {
 impl Drop for StreamRecord {
     fn drop(&mut self) {
         let mut record = self.connection.0.lock().unwrap();
+        record.is_complete &= record.truncated.len() < MAX_TRUNCATED_COUNT
+            && record.refused.len() < MAX_STREAM_COUNT as usize;
         if record.sockets.remove(&self.id).is_some() {
             record.truncated.truncate(MAX_TRUNCATED_COUNT - 1);
             record.truncated.push_front(self.id);
@@ -144,7 +164,8 @@ struct Table {
 
 impl Table {
     fn add_closed(&mut self, token: u64, record: &Record) {
-        let count = RECORD_ENTRY_COUNT + record.refused.len() + record.open.len();
+        let count =
+            RECORD_ENTRY_COUNT + record.refused.len() + record.truncated.len() + record.open.len();
         self.closed.push_back((token, count));
         self.entry_count += count;
         while let Some((token, count)) =
@@ -205,6 +226,8 @@ impl ClosedConnections {
             Refusal::OutcomePending
         } else if stream >= record.next_stream || record.refused.contains(&stream) {
             Refusal::ServiceNotConnected
+        } else if record.is_complete && !record.truncated.contains(&stream) {
+            Refusal::Delivered
         } else {
             Refusal::ServiceUnreachable
         })
@@ -216,7 +239,11 @@ impl ClosedConnections {
             let table = self.table.lock().unwrap();
             let closed = table.closed.iter().rev();
             let records = closed.filter_map(|(token, _)| table.records.get(token));
-            Vec::from_iter(records.map(|each| each.0.lock().unwrap().clone()))
+            Vec::from_iter(records.map(|each| {
+                let mut record = each.0.lock().unwrap().clone();
+                record.is_complete &= record.open.is_empty();
+                record
+            }))
         };
         if !records.is_empty() {
             self.file.save(records).await;

@@ -165,6 +165,7 @@ impl Session {
         let request = read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await;
         match request {
             Err(_) if self.connection.close_reason().is_some() => return,
+            Err(_) => record.set_unverified(),
             Ok(Request::Tcp { .. }) => {}
             // No agent asks about these, so the record need not list them.
             _ => record.set_exposed(true),
@@ -205,8 +206,14 @@ impl Session {
                 token,
                 stream: id,
                 node_id,
+                accepts_delivered,
             }) => {
-                let outcome = self.node.closed_connections.find_outcome(token, id);
+                let outcome = match self.node.closed_connections.find_outcome(token, id) {
+                    Some(Refusal::Delivered) if !accepts_delivered => {
+                        Some(Refusal::ServiceUnreachable)
+                    }
+                    outcome => outcome,
+                };
                 return stream.refuse(outcome.unwrap_or(match node_id == Some(self.node.id) {
                     true => Refusal::ServiceUnreachable,
                     false => Refusal::UnknownConnection,
@@ -368,7 +375,7 @@ impl Session {
             _ => false,
         };
         if !is_open_here && self.node.connector_services.accepts_request(&request) {
-            record.set_exposed(true);
+            record.set_unverified();
             return Box::pin(self.relay_to_connector(request, &origin, id, stream)).await;
         }
         match &*request {

@@ -37,6 +37,14 @@ struct State {
     backoff: Backoff,
 }
 
+/// What a service has got of a failed stream.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Outcome {
+    Unseen,
+    Delivered,
+    Unknown,
+}
+
 impl RecordSearch {
     pub(super) fn new(connection: &Connection) -> Self {
         Self {
@@ -71,24 +79,28 @@ impl RecordSearch {
         self.identification.wait().await;
     }
 
-    /// Whether no service has got a byte of `stream`. Waits for the return of its gateway.
-    pub async fn query_outcome(&self, dialer: &Dialer, stream: u64) -> bool {
+    /// What a service has got of `stream`. Waits for the return of its gateway.
+    pub async fn query_outcome(&self, dialer: &Dialer, stream: u64) -> Outcome {
         let identification = self.identification.get().copied().flatten();
         let request = Request::DirectOutcome {
             token: self.token,
             stream,
             node_id: identification.map(|each| each.node_id),
+            accepts_delivered: true,
         };
         let mut backoff = Backoff::new(MAX_RETRY_DELAY);
         loop {
             let lease = self.find_lease(dialer).await;
             let gateway = lease.connection.gateway();
             match dialer.send_query(&lease, &request).await {
-                Some(Refusal::ServiceNotConnected) => return true,
-                Some(Refusal::ServiceUnreachable) => return false,
+                Some(Refusal::ServiceNotConnected) => return Outcome::Unseen,
+                Some(Refusal::Delivered) => return Outcome::Delivered,
+                Some(Refusal::ServiceUnreachable) => return Outcome::Unknown,
                 Some(Refusal::OutcomePending) | None => backoff.sleep().await,
                 // Without a `node_id`, only the address identifies the node.
-                Some(_) if gateway == self.gateway && identification.is_none() => return false,
+                Some(_) if gateway == self.gateway && identification.is_none() => {
+                    return Outcome::Unknown;
+                }
                 Some(_) => {
                     let mut state = self.state.lock().await;
                     let is_asked = |each: &mut Lease| each.connection.id() == lease.connection.id();

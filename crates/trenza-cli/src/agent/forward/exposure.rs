@@ -11,7 +11,7 @@ use trenza_wire::backoff::Backoff;
 use trenza_wire::protocol::{InstanceId, Refusal, Request};
 
 use super::Forward;
-use crate::agent::dialer::RecordSearch;
+use crate::agent::dialer::{Outcome, RecordSearch};
 
 /// The longest delay between two queries.
 const MAX_QUERY_DELAY: Duration = Duration::from_secs(3);
@@ -32,12 +32,15 @@ pub(super) enum Exposure {
     PossiblySeen,
 }
 
+/// Whether `error` is a node's statement that it has given the service no byte.
+pub(super) fn proves_unseen(error: &anyhow::Error) -> bool {
+    error.downcast_ref() == Some(&StreamError::Rejected(Rejection::LimitReached))
+        || Refusal::find(error).is_some_and(Refusal::precedes_delivery)
+}
+
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
-        let is_rejected =
-            error.downcast_ref() == Some(&StreamError::Rejected(Rejection::LimitReached));
-        let is_refused = Refusal::find(&error).is_some_and(Refusal::precedes_delivery);
-        let exposure = match is_rejected || is_refused {
+        let exposure = match proves_unseen(&error) {
             true => Exposure::Unseen,
             false => Exposure::PossiblySeen,
         };
@@ -46,18 +49,18 @@ impl From<anyhow::Error> for Failure {
 }
 
 impl Forward {
-    /// Returns whether no service has got a byte of the failed stream, once that is known.
-    pub(super) async fn prove_unseen(&self, exposure: Exposure) -> bool {
+    /// Returns what a service has got of the failed stream, once no node can tell more.
+    pub(super) async fn find_outcome(&self, exposure: Exposure) -> Outcome {
         match exposure {
-            Exposure::Unseen => true,
+            Exposure::Unseen => Outcome::Unseen,
             Exposure::Recorded(instance, stream) => self.query_outcome(instance, stream).await,
             Exposure::Direct(search, stream) => search.query_outcome(&self.dialer, stream).await,
-            Exposure::PossiblySeen => false,
+            Exposure::PossiblySeen => Outcome::Unknown,
         }
     }
 
-    /// Whether the stop record of `instance` proves `stream` undelivered. Waits for its successor.
-    async fn query_outcome(&self, instance: InstanceId, stream: ResumableId) -> bool {
+    /// Asks for the stop record of `instance`. Waits for its successor.
+    async fn query_outcome(&self, instance: InstanceId, stream: ResumableId) -> Outcome {
         let request = Request::Outcome {
             service: self.config.service.clone(),
             class: self.config.class,
@@ -72,8 +75,8 @@ impl Forward {
             };
             // Any other code refuses the query itself.
             match answer {
-                Some(Refusal::ConnectorStopped) => return true,
-                Some(Refusal::ConnectorGone | Refusal::InvalidRequest) => return false,
+                Some(Refusal::ConnectorStopped) => return Outcome::Unseen,
+                Some(Refusal::ConnectorGone | Refusal::InvalidRequest) => return Outcome::Unknown,
                 _ => backoff.sleep().await,
             }
         }

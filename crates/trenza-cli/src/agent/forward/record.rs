@@ -28,9 +28,10 @@ use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal};
 use self::deadline::{Deadline, MESSAGE_TIMEOUT};
 use super::Forward;
 use super::descriptor_share::Excess;
-use super::exposure::{Exposure, Failure};
+use super::exposure::{Exposure, Failure, proves_unseen};
 use super::feed::FeedFlow;
 use super::message_queue::QueueEntry;
+use crate::agent::dialer::Outcome;
 
 /// A client that has just connected has this long to write its message and close.
 const WRITE_DELAY: Duration = Duration::from_millis(50);
@@ -47,8 +48,10 @@ pub(super) struct Record<'a> {
     /// Signals that the client has sent bytes, or that its stream has failed.
     activity: Notify,
     has_stream: AtomicBool,
-    /// Whether [`Self::wait_for_link`] has looked for the end of its input.
+    /// Whether the end of its input has had its time to show.
     is_probed: AtomicBool,
+    /// Whether a gateway's record says that the service has all of its input.
+    has_delivery_record: AtomicBool,
     /// Whether it is part of the queue's `held_count`.
     is_held: AtomicBool,
     /// Whether it is part of the forward's `resettable_count`.
@@ -66,6 +69,7 @@ impl<'a> Record<'a> {
             activity: Notify::new(),
             has_stream: AtomicBool::new(false),
             is_probed: AtomicBool::new(false),
+            has_delivery_record: AtomicBool::new(false),
             is_held: AtomicBool::new(false),
             is_resettable: AtomicBool::new(false),
         }
@@ -138,7 +142,10 @@ impl<'a> Record<'a> {
             }
             tokio::select! {
                 biased;
-                is_proven = self.forward.prove_unseen(exposure) => is_proven,
+                outcome = self.forward.find_outcome(exposure) => {
+                    (self.has_delivery_record).store(outcome == Outcome::Delivered, Relaxed);
+                    outcome == Outcome::Unseen
+                }
                 () = self.socket.wait_for_client_state(ClientState::permits_reset) => false,
             }
         };
@@ -234,17 +241,21 @@ impl<'a> Record<'a> {
 
     async fn finish_connection(&self, result: Result<()>) -> Result<()> {
         self.feed_flow.record_result(&result);
-        let Err(error) = result.map_err(Refusal::decode) else {
+        let Err(error) = result else {
             self.entry.record_route_progress();
             self.entry.handle_delivery();
             return Ok(());
         };
         self.entry.leave_queue();
+        // A node of release 0.5 can refuse a message that it has confirmed.
+        let is_delivered = (self.socket.is_delivered() && !proves_unseen(&error))
+            || self.has_delivery_record.load(Relaxed);
+        let error = Refusal::decode(error);
         // It reads nothing ahead, which would let a blocked client finish its write and miss the reset.
         if self.socket.get_client_state() != ClientState::Oversized {
             self.socket.probe_client(None).await;
         }
-        if let Some(length) = self.socket.measure_dropped_message(&error) {
+        if !is_delivered && let Some(length) = self.socket.measure_dropped_message(&error) {
             let messages = &self.forward.messages;
             messages.dropped_count.fetch_add(1, Relaxed);
             // Nobody reads the counter of a stopping process, so its successor counts the message.

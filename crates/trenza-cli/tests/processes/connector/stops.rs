@@ -189,10 +189,8 @@ fn known_issue_a_stopping_connector_completes_a_long_message() {
     connection.server.read_to_end(&mut Vec::new()).unwrap();
 }
 
-/// An open bug: a connector of release 0.5 confirms a message before its delivery, and the agent cannot tell releases apart.
 #[test]
-#[should_panic(expected = "a delivered message was counted")]
-fn known_issue_a_message_to_a_silent_service_is_not_counted_at_a_stop() {
+fn a_message_to_a_silent_service_is_not_counted_at_a_stop() {
     let mut testbed = start_distant_testbed(1);
     send_message(&testbed, b"message");
     let mut server = testbed.accept(Service::Records).unwrap();
@@ -202,6 +200,35 @@ fn known_issue_a_message_to_a_silent_service_is_not_counted_at_a_stop() {
     let status = get_status(&testbed.agents[0]);
     let count = &status["forwards"][1]["dropped_message_count"];
     assert_eq!(count, 0, "a delivered message was counted");
+}
+
+/// The agent gets no acknowledgment of either message, and the gateway does not get the end of the second.
+#[test]
+fn a_gateways_record_tells_a_delivered_message_from_a_truncated_one() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    (testbed.gateways[0].merge_config(toml::toml! { drain_timeout_s = 1 })).unwrap();
+    testbed.start().unwrap();
+    let [
+        (mut whole, mut whole_server),
+        (mut truncated, mut truncated_server),
+    ] = [(); 2].map(|()| {
+        let mut client = testbed.dial(0, Service::Records).unwrap();
+        client.write_all(b"start").unwrap();
+        (client, testbed.accept(Service::Records).unwrap())
+    });
+    truncated_server.read_exact(&mut [0; 5]).unwrap();
+    set_outages(&mut testbed, &[0], &[Direction::Downlink]);
+    whole.write_all(b"end").unwrap();
+    drop(whole);
+    whole_server.read_to_end(&mut Vec::new()).unwrap();
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    truncated.write_all(b"end").unwrap();
+    drop(truncated);
+    restart_node(&mut testbed.gateways[0]);
+    set_outages(&mut testbed, &[0], &[]);
+    wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
+    let status = get_status(&testbed.agents[0]);
+    assert_eq!(status["forwards"][1]["dropped_message_count"], 1);
 }
 
 #[test]
