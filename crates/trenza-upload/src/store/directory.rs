@@ -16,6 +16,7 @@ mod platform;
 mod publication;
 mod record;
 mod replacement;
+mod revalidation;
 mod root;
 mod root_directory;
 mod share;

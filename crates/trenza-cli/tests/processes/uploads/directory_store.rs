@@ -6,6 +6,8 @@ mod faults;
 pub mod identity;
 mod links;
 mod migration;
+mod nfs;
+mod nfs_model;
 mod peers;
 mod platform;
 mod restores;

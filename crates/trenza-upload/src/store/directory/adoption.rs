@@ -15,10 +15,12 @@ use rustix::process::geteuid;
 use trenza_linux::trusted_path::create_directories;
 
 use super::METADATA_DIRECTORY;
+use super::generation::GenerationReader;
 use super::hidden_store::{lacks_marked_mount, mark_mount_point, retire_hidden_stores};
 use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
 use super::location::ensure_mounted;
 use super::record::{StoreRecord, list_markers, normalize_path, remove_markers};
+use super::revalidation::revalidate_path;
 use super::root::find_conflict;
 use super::root_directory::RootDirectory;
 use crate::mount_table::MountTable;
@@ -36,6 +38,7 @@ impl Adoption<'_> {
     /// Makes the directory a new store, unless it is the store already.
     pub fn initialize_store(&self) -> Result<StoreId> {
         ensure_mounted(self.path)?;
+        revalidate_path(self.path)?;
         create_directories(self.path).context("cannot create it")?;
         let (root, path) = (RootDirectory::open(self.path)?, normalize_path(self.path)?);
         // Other nodes may continue to use the store at this node's former path.
@@ -52,7 +55,12 @@ impl Adoption<'_> {
                         &fs_err::canonicalize(self.path)?,
                         &MountTable::read()?,
                     )
-                    && find_conflict(&root, &store, self.list_claims(&record))?.is_none() =>
+                    && find_conflict(
+                        &GenerationReader::open(&root)?,
+                        &store,
+                        self.list_claims(&record),
+                    )?
+                    .is_none() =>
             {
                 Ok(store)
             }

@@ -11,6 +11,7 @@ use walkdir::WalkDir;
 
 use super::open_directory::OpenDirectory;
 use super::partial_file::release_reservations;
+use super::revalidation::read_current_metadata;
 use super::root_directory::RootDirectory;
 use super::space::get_allocated_bytes;
 use crate::store::WORK_PREFIX;
@@ -122,9 +123,7 @@ fn read_entry(path: PathBuf, now: SystemTime) -> Option<WorkEntry> {
         .into_iter()
         .flatten())
     .filter_map(|entry| {
-        entry
-            .path()
-            .symlink_metadata()
+        read_current_metadata(entry.path())
             .ok()
             .filter(|metadata| metadata.is_file())
     })

@@ -8,8 +8,10 @@ use std::io::{self, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Advice, OFlags, fadvise};
+use trenza_linux::trusted_path::open_path_at;
 
 use super::ignore_not_found;
+use super::open_directory::OpenDirectory;
 use super::root_directory::RootDirectory;
 use crate::store::claim::StoreClaim;
 
@@ -17,29 +19,41 @@ pub const GENERATION_DIRECTORY: &str = ".trenza/generations";
 /// Bounds the memory for a damaged file.
 const MAX_LENGTH: usize = 64;
 
-/// Returns 0 if `root` has no readable generation for the marker of `claim`.
-pub fn read_generation(root: &RootDirectory, claim: &StoreClaim) -> io::Result<u64> {
-    let file = ignore_not_found(root.open_entry(build_path(&claim.marker), OFlags::RDONLY))?;
-    let Some(file) = file else {
-        return Ok(0);
-    };
-    let read_number = || {
-        let mut bytes = [0; MAX_LENGTH];
-        let length = (&file).read(&mut bytes)?;
-        io::Result::Ok(
-            String::from_utf8_lossy(&bytes[..length])
-                .trim()
-                .parse()
-                .unwrap_or(0),
-        )
-    };
-    match read_number()? {
-        // A read can overlap a write, and the cache of an NFS client can miss one within a clock tick.
-        generation if generation < claim.generation => {
-            let _ = fadvise(&file, 0, None, Advice::DontNeed);
-            (&file).rewind().and_then(|()| read_number())
+/// Reads every generation that was durable before its creation, so create it after listing the claims.
+pub struct GenerationReader(Option<OpenDirectory>);
+
+impl GenerationReader {
+    pub fn open(root: &RootDirectory) -> io::Result<Self> {
+        ignore_not_found(OpenDirectory::open_at(root, GENERATION_DIRECTORY)).map(Self)
+    }
+
+    /// Returns 0 if there is no readable generation for the marker of `claim`.
+    pub fn read_generation(&self, claim: &StoreClaim) -> io::Result<u64> {
+        let Some(directory) = &self.0 else {
+            return Ok(0);
+        };
+        let (name, flags) = (hex::encode(claim.marker), OFlags::RDONLY | OFlags::NONBLOCK);
+        let Some(file) = ignore_not_found(open_path_at(directory, name.as_ref(), flags))? else {
+            return Ok(0);
+        };
+        let read_number = || {
+            let mut bytes = [0; MAX_LENGTH];
+            let length = (&file).read(&mut bytes)?;
+            io::Result::Ok(
+                String::from_utf8_lossy(&bytes[..length])
+                    .trim()
+                    .parse()
+                    .unwrap_or(0),
+            )
+        };
+        match read_number()? {
+            // A read can overlap a write, and the cache of an NFS client can miss one within a clock tick.
+            generation if generation < claim.generation => {
+                let _ = fadvise(&file, 0, None, Advice::DontNeed);
+                (&file).rewind().and_then(|()| read_number())
+            }
+            generation => Ok(generation),
         }
-        generation => Ok(generation),
     }
 }
 

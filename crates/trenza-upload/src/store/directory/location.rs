@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use super::hidden_store::lacks_marked_mount;
 use super::id_file::ID_FILE_PATH;
 use super::record::StoreRecord;
+use super::revalidation::revalidate_path;
 use super::root_directory::RootDirectory;
 use super::state_origin::is_from_earlier_release;
 use super::{METADATA_DIRECTORY, ignore_not_found};
@@ -53,6 +54,7 @@ pub fn open_first_store(
     state_directory: &Path,
     record: &StoreRecord,
 ) -> Result<RootDirectory> {
+    revalidate_path(path)?;
     let (existing_path, missing_path) = split_existing_path(path)?;
     // Root must resolve the configured path itself, with its links.
     let unresolved_path = std::path::absolute(path)?;
@@ -81,14 +83,15 @@ pub fn open_first_store(
     let root = existing_directory.open_subdirectory(missing_path)?;
     // In this order, because another node that begins the store creates its metadata first.
     ensure!(
-        !has_vehicle_directory(&root)? || root.join(METADATA_DIRECTORY).is_dir(),
+        !has_vehicle_directory(&root)?
+            || (root.has_entry(METADATA_DIRECTORY)? && root.join(METADATA_DIRECTORY).is_dir()),
         "it has directories but no {METADATA_DIRECTORY}, like an unfinished restore: run `trenza \
          store adopt` once it is complete; or, to begin a new store, run `trenza store init`"
     );
     // In this order, because another node that begins the store creates its ID file first.
     ensure!(
         !has_metadata_directory(&root)?
-            || root.join(ID_FILE_PATH).try_exists()?
+            || root.has_entry(ID_FILE_PATH)?
             || may_migrate_store(&root, state_directory, record)?,
         "it has metadata but no {ID_FILE_PATH}, like an unfinished restore: run `trenza store \
          adopt` once it is complete; or, if gateways of an earlier release use it, upgrade one of \

@@ -12,17 +12,21 @@ use rustix::fs::{Mode, mkdirat, openat};
 use rustix::io::Errno;
 use trenza_linux::trusted_path::{OFlags, SEARCH_FLAGS, open_path, open_path_at};
 
+use super::revalidation::revalidate_path_at;
+
 /// An open with these follows no link. It has no `O_NONBLOCK`, which would fail at a file server's lease.
 const FILE_FLAGS: OFlags = OFlags::NOFOLLOW.union(OFlags::CLOEXEC);
 
 pub struct OpenDirectory(File);
 
 impl OpenDirectory {
+    /// Unlike the other constructors, it may use an outdated entry of an NFS client's cache.
     pub fn open(path: &Path) -> io::Result<Self> {
         open_path(path, SEARCH_FLAGS).map(Self)
     }
 
     pub fn open_at(parent: impl AsFd, relative_path: impl AsRef<Path>) -> io::Result<Self> {
+        revalidate_path_at(&parent, relative_path.as_ref())?;
         open_path_at(parent, relative_path.as_ref(), SEARCH_FLAGS).map(Self)
     }
 

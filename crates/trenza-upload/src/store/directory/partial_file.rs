@@ -21,6 +21,7 @@ use tokio::task::block_in_place;
 use super::checkpoint::Checkpoint;
 use super::direct_io::{read_blocks, write_blocks_at};
 use super::open_directory::{OpenDirectory, open_file};
+use super::revalidation::{read_current_metadata, revalidate_directory};
 use super::root::StoreRoot;
 use super::root_directory::RootDirectory;
 use super::space::{SpaceManager, get_allocated_bytes};
@@ -113,6 +114,7 @@ impl<'a> PartialFile<'a> {
     fn write_under_lock(&self, blocks: &[impl AsRef<[u8]>], offset: u64) -> io::Result<()> {
         let (directory, file) = self.open_file(OFlags::RDWR)?;
         file.try_lock()?;
+        revalidate_directory(&directory)?;
         // This fails if the file was taken over between the open and the lock.
         let status = statat(&directory, &self.name, AtFlags::SYMLINK_NOFOLLOW)?;
         if status.st_nlink > 1 && status.st_size as u64 >= self.checkpoint.size {
@@ -226,7 +228,7 @@ async fn take_over_file(
 /// one, and the next attempt reserves the space again.
 pub fn release_reservations(directory: &OpenDirectory) -> io::Result<()> {
     for (path, checkpoint) in list_checkpoints(directory)? {
-        let metadata = path.symlink_metadata()?;
+        let metadata = read_current_metadata(&path)?;
         let has_reservation = get_allocated_bytes(&metadata) >= checkpoint.size;
         if !checkpoint.is_complete() && has_reservation && metadata.nlink() == 1 {
             let file = open_for_writing(&path)?;

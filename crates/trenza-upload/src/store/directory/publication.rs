@@ -71,7 +71,7 @@ impl Publisher {
         let (vehicle, open_time) = (&upload.vehicle, Instant::now());
         let state = Arc::clone((self.vehicles.lock().unwrap().entry(vehicle.clone())).or_default());
         let creation_guard = state.creation_lock.lock().await;
-        if !root.join(vehicle).try_exists()? {
+        if !root.has_entry(vehicle)? {
             root.create_directories(vehicle.as_ref())?;
         }
         drop(creation_guard);

@@ -16,7 +16,7 @@ use rustix::fs::{Access, access};
 use rustix::io::Errno;
 use trenza_linux::trusted_path::SEARCH_FLAGS;
 
-use super::generation::{GENERATION_DIRECTORY, read_generation, write_generation};
+use super::generation::{GENERATION_DIRECTORY, GenerationReader, write_generation};
 use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
 use super::ignore_not_found;
 use super::location::{ensure_mounted, open_first_store};
@@ -304,11 +304,13 @@ impl StoreRoot {
         record: &mut StoreRecord,
     ) -> Result<()> {
         let own_claims = [record.list_claims(), record.former_pins.clone()].concat();
-        if let Some((_, conflict)) = find_conflict(root, store, own_claims)? {
+        let peer_claims = self.claims.list_peer_claims();
+        let generations = GenerationReader::open(root)?;
+        if let Some((_, conflict)) = find_conflict(&generations, store, own_claims)? {
             bail!(Refusal::Conflict(conflict).into_error());
         }
-        for (source, claims) in self.claims.list_peer_claims() {
-            if let Some((claim, conflict)) = find_conflict(root, store, claims)? {
+        for (source, claims) in peer_claims {
+            if let Some((claim, conflict)) = find_conflict(&generations, store, claims)? {
                 // The refusal must outlast a restart during which that peer is down.
                 let mut new_record = record.clone();
                 new_record.conflict = Some(claim);
@@ -339,10 +341,7 @@ fn create_missing_id(root: &RootDirectory, record: Option<&StoreRecord>) -> io::
         None => true,
     };
     // Generations follow the ID file, so with them its absence shows an incomplete copy.
-    if needs_no_id
-        && !root.join(GENERATION_DIRECTORY).try_exists()?
-        && !root.join(ID_FILE_PATH).try_exists()?
-    {
+    if needs_no_id && !root.has_entry(GENERATION_DIRECTORY)? && !root.has_entry(ID_FILE_PATH)? {
         let store = StoreId::generate(0, list_markers(root)?);
         write_id_file(root, &store, WriteMode::Create)?;
     }
@@ -373,14 +372,14 @@ fn identify_store(
     Ok(store)
 }
 
-/// Returns the first of `claims` that excludes `store` in `root`.
+/// Returns the first of `claims` that excludes `store` in the directory of `generations`.
 pub fn find_conflict(
-    root: &RootDirectory,
+    generations: &GenerationReader,
     store: &StoreId,
     claims: Vec<StoreClaim>,
 ) -> io::Result<Option<(StoreClaim, Conflict)>> {
     for claim in claims {
-        if let Some(conflict) = claim.find_conflict(store, read_generation(root, &claim)?) {
+        if let Some(conflict) = claim.find_conflict(store, generations.read_generation(&claim)?) {
             return Ok(Some((claim, conflict)));
         }
     }
@@ -393,7 +392,8 @@ fn begin_generation(
     mut claim: StoreClaim,
     was_pinned: bool,
 ) -> io::Result<StoreClaim> {
-    claim.generation = read_generation(root, &claim)?.saturating_add(1);
+    let generation = GenerationReader::open(root)?.read_generation(&claim)?;
+    claim.generation = generation.saturating_add(1);
     write_generation(root, &claim, was_pinned)?;
     Ok(claim)
 }

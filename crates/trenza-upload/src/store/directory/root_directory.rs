@@ -14,6 +14,7 @@ use walkdir::WalkDir;
 use super::id_file::InodeId;
 use super::ignore_not_found;
 use super::open_directory::{OpenDirectory, build_entry_path};
+use super::revalidation::{revalidate_path, revalidate_path_at};
 use crate::mount_table::STATX_MNT_ID_UNIQUE;
 use crate::store::WORK_PREFIX;
 
@@ -41,6 +42,7 @@ pub struct RootDirectory {
 
 impl RootDirectory {
     pub fn open(path: &Path) -> io::Result<Self> {
+        revalidate_path(path)?;
         Self::from_file(open_path(path, OFlags::RDONLY)?)
     }
 
@@ -48,10 +50,17 @@ impl RootDirectory {
         Self::from_file(self.open_entry(relative_path, OFlags::DIRECTORY)?)
     }
 
-    /// Unlike a path from [`Self::join`], this follows no link that could mislead root.
+    /// Unlike a path from [`Self::join`], this follows no link that could mislead root, and uses no outdated
+    /// entry of an NFS client's cache.
     pub fn open_entry(&self, relative_path: impl AsRef<Path>, flags: OFlags) -> io::Result<File> {
+        revalidate_path_at(self, relative_path.as_ref())?;
         let path = Path::new(".").join(relative_path);
         open_path_at(&self.file, &path, flags | OFlags::NONBLOCK)
+    }
+
+    pub fn has_entry(&self, relative_path: impl AsRef<Path>) -> io::Result<bool> {
+        revalidate_path_at(self, relative_path.as_ref())?;
+        self.join(relative_path).try_exists()
     }
 
     pub fn get_file(&self) -> &File {

@@ -17,6 +17,7 @@ use tokio::task::block_in_place;
 use trenza_wire::backoff::Backoff;
 
 use super::open_directory::OpenDirectory;
+use super::revalidation::read_current_metadata;
 use super::root::StoreRoot;
 use super::root_directory::RootDirectory;
 use super::{cleanup, create_staged_file};
@@ -149,13 +150,19 @@ impl SpaceManager {
             {
                 self.record_activity();
             }
-            let save_time = block_in_place(|| find_last_save_time(&root.join("")));
-            let mut activity_time = self.activity_time.lock().unwrap();
-            *activity_time = save_time.max(*activity_time);
+            // On NFS, the search costs a request for each vehicle.
+            if !self.has_activity_within(ACTIVITY_TIMEOUT - MIN_RECLAIM_INTERVAL) {
+                let save_time = block_in_place(|| find_last_save_time(&root.join("")));
+                let mut activity_time = self.activity_time.lock().unwrap();
+                *activity_time = save_time.max(*activity_time);
+            }
             *reclaim_time = Some(Instant::now());
         }
-        let activity_time = *self.activity_time.lock().unwrap();
-        Ok(activity_time.is_some_and(|time| time.elapsed() < ACTIVITY_TIMEOUT))
+        Ok(self.has_activity_within(ACTIVITY_TIMEOUT))
+    }
+
+    fn has_activity_within(&self, duration: Duration) -> bool {
+        (self.activity_time.lock().unwrap()).is_some_and(|time| time.elapsed() < duration)
     }
 }
 
@@ -163,7 +170,9 @@ impl SpaceManager {
 /// process, has saved.
 fn find_last_save_time(root: &Path) -> Option<Instant> {
     let read_save_time = |entry: fs::DirEntry| {
-        let metadata = entry.metadata().ok().filter(Metadata::is_dir)?;
+        let metadata = read_current_metadata(&entry.path())
+            .ok()
+            .filter(Metadata::is_dir)?;
         Instant::now().checked_sub(metadata.modified().ok()?.elapsed().ok()?)
     };
     (fs::read_dir(root).ok()?.flatten())
