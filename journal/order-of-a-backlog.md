@@ -13,7 +13,7 @@ A refusal also refuses the rest of its chain, and the timeout of a hung service 
 | A ticket for every connection | Not built. One lost packet would delay every later connection, a feed's too |
 | Sequential handshakes whatever the wait | Not built. A service 20 ms from its node would take 25 messages a second, and a faster sender would lose messages at their deadline |
 
-**Cost.** A node gives up the order for a stream whose predecessor has not arrived within 5 s, and for a backlog that has waited 1.5 s for a service that accepts. Nodes of release 0.5 ignore the ticket. An upgrade in place forgets the chains, so it can reorder a backlog and delay it by those 5 s.
+**Cost.** A node gives up the order for a stream whose predecessor has not arrived within 5 s, and for a backlog that has waited 1.5 s for a service that accepts. Nodes of release 0.5 ignore the ticket. An upgrade in place [passes the chains on](upgrade-reordered-a-backlog.md).
 An open client of a hung service can be reset before it has waited 10 s itself.
 
 **Tests.** `order_of_refused_messages`, `new_messages_beside_refused_ones`, `the_messages_of_an_outage_arrive_in_order_although_a_reload_divides_them`, `streams_pass_in_order_until_the_first_refusal`.

@@ -12,6 +12,7 @@ ENTRIES = [
     create_regression("connectors.check_rejecting_filter_without_liveness_port"),
     create_regression("connectors.check_message_during_connector_outage"),
     create_regression("connectors.check_rejecting_filter_beside_another_connector"),
+    create_regression("connectors.check_cut_of_three_gateways"),
 ]
 
 

@@ -9,7 +9,7 @@ ENTRIES = [
     create_check("credentials.check_vehicle_clock_past_gateway_expiry", "it looks like a real expiry", strict=True),
     create_check("credentials.check_list_dated_past_gateway_expiry", "it looks like a real expiry", strict=True),
     create_regression("credentials.check_dial_to_address_from_vehicle"),
-    create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead"),
+    create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead", strict=True),
     create_regression("resets.check_new_node_id_in_copied_directory"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
 ]

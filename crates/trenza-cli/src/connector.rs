@@ -9,6 +9,7 @@ mod listeners;
 mod liveness;
 mod node_id;
 mod plain_receiver;
+mod saturation;
 mod snapshot;
 mod stop_records;
 mod streams;
@@ -205,6 +206,10 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
     tokio::spawn(listeners.control.serve(connector));
     notify_readiness();
     let workers = endpoint.list_worker_runtimes();
+    for worker in &workers {
+        let capacity = Arc::clone(&context.services.capacity);
+        worker.spawn(saturation::monitor_worker(capacity));
+    }
     (context
         .waiting_streams
         .start_remaining_streams(&context, &workers))

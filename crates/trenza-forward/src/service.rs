@@ -56,7 +56,7 @@ pub use self::state_table::{StateSource, Topic};
 use crate::relay::dialer::{
     OrderGate, ServiceDialer, UdpService, UdpSources, WindowSlot, is_local_limit,
 };
-pub use crate::relay::dialer::{ServiceAddress, probe_unix_socket};
+pub use crate::relay::dialer::{OrderSnapshot, ServiceAddress, probe_unix_socket};
 use crate::relay::stream::{ByteReceiver, ByteSender, confirm_stream, wait_for_failure};
 use crate::relay::tcp::ProgramSocket;
 use crate::relay::udp::{HeaderBuilder, QueueBudget, ServiceSocket};
@@ -70,7 +70,7 @@ pub struct Vehicle {
     pub name: String,
     datagram_budget: QueueBudget,
     sockets: Arc<SocketLimit>,
-    order: OrderGate,
+    pub order: OrderGate,
     /// By service.
     notices: Mutex<HashMap<Name, NoticeHistory>>,
     /// On a gateway, by connector, when that has last refused the vehicle's certificate.

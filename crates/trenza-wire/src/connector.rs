@@ -20,6 +20,8 @@ pub const MAX_MESSAGE_LENGTH: u32 = 256 << 10;
 pub const CLOSE_CODE_STOPPING: u64 = 1;
 /// The code with which a connector closes them before an upgrade in place. Its instance continues.
 pub const CLOSE_CODE_UPGRADING: u64 = 2;
+/// The silence after that close which does not count towards `failover_timeout_ms`.
+pub const MAX_UPGRADE_PAUSE: Duration = Duration::from_secs(5);
 
 /// How often a connector sends an empty datagram to each gateway that watches it.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);

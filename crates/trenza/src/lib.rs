@@ -75,6 +75,8 @@ pub use trenza_proto::{
 };
 pub use worker::Connection;
 pub use worker::{Suspension, SuspensionError};
+#[doc(hidden)]
+pub use worker::{count_idle_periods, schedule_by_class};
 
 // For `trenza check`, which has no endpoint to ask for its `CredentialStatus`.
 #[doc(hidden)]

@@ -161,6 +161,30 @@ def check_rejecting_filter_without_liveness_port(has_trigger: bool) -> None:
     assert_streams_survive_filter([connection], host, others, "reject")
 
 
+def assert_feed_survives_cut(gateway_count: int, cut_count: int) -> None:
+    """`cut_count` gateways, the primary and the standby among them, reach only another connector than the feed's."""
+    testbed = Testbed([SERVICE], gateway_count=gateway_count, connector_count=2)
+    testbed.start_agent([Link(60)])
+    connection = testbed.open_connection(SERVICE)
+    time.sleep(3)
+    host = find_active_connector(testbed).config["listen"].split(":")[0]
+
+    def count_connections(gateway: Daemon) -> int:
+        return int(gateway.get_status()["transport"]["connection_count"])
+
+    require_condition(
+        lambda: sum(count_connections(each) > 0 for each in testbed.gateways) == 2,
+        "state with one primary and one standby gateway",
+    )
+    gateways = sorted(testbed.gateways, key=count_connections, reverse=True)
+    assert_streams_survive_filter([connection], host, gateways[:cut_count], "drop")
+
+
+def check_cut_of_three_gateways(has_trigger: bool) -> None:
+    """A feed continues through the only one of four gateways that reaches its connector."""
+    assert_feed_survives_cut(4, 3 if has_trigger else 2)
+
+
 def check_message_during_connector_outage(has_trigger: bool) -> None:
     """A message that is written and closed 3 s after a connector's crash waits for the next process."""
     testbed = Testbed([SERVICE], gateway_count=2)

@@ -304,7 +304,7 @@ def check_message_for_unreachable_gateway(has_trigger: bool) -> None:
 
 
 def check_message_at_crash_of_whole_backend(
-    has_trigger: bool, keeps_state: bool = True
+    has_trigger: bool, keeps_state: bool = True, checks_message: bool = True
 ) -> None:
     """Restarted gateways know that a connector has restarted, so its feed is reset and its message is counted."""
     services = [Service(each.port, "realtime", True) for each in (RECORDS, FEED)]
@@ -331,7 +331,7 @@ def check_message_at_crash_of_whole_backend(
         raise AssertionError("the feed has got no reset within 10 s") from None
     except ConnectionResetError:
         pass
-    assert wait_until(
+    assert not checks_message or wait_until(
         lambda: len(received) + get_forward_status(agent)["dropped_message_count"] == 1,
         10,
     ), "the message has neither arrived nor been counted"
@@ -340,6 +340,13 @@ def check_message_at_crash_of_whole_backend(
 def check_message_at_replacement_of_whole_backend(has_trigger: bool) -> None:
     """Likewise if they start with empty state directories."""
     check_message_at_crash_of_whole_backend(has_trigger, keeps_state=False)
+
+
+def check_feed_at_replacement_of_whole_backend(has_trigger: bool) -> None:
+    """The first half of that check."""
+    check_message_at_crash_of_whole_backend(
+        has_trigger, keeps_state=False, checks_message=False
+    )
 
 
 def send_through_refusals(has_trigger: bool, has_connector: bool) -> list[int]:

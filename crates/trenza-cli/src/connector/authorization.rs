@@ -73,6 +73,19 @@ struct GrantCredentials {
     previous: Option<Arc<Credential>>,
 }
 
+impl State {
+    fn find_or_add_vehicle(&mut self, name: Name) -> Arc<Vehicle> {
+        let create_vehicle = |name: &Name| (Vehicle::new(name.as_str()), Instant::now());
+        Arc::clone(
+            &self
+                .vehicles
+                .entry(name)
+                .or_insert_with_key(create_vehicle)
+                .0,
+        )
+    }
+}
+
 impl Authorizer {
     pub fn new(verifier: PeerVerifier) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
@@ -110,9 +123,7 @@ impl Authorizer {
                 .context(Refusal::Unauthorized)?;
             identity.find_next_expiry(now)
         };
-        let create_vehicle = |name: &Name| (Vehicle::new(name.as_str()), Instant::now());
-        let entry = state.vehicles.entry(name.clone());
-        let vehicle = Arc::clone(&entry.or_insert_with_key(create_vehicle).0);
+        let vehicle = state.find_or_add_vehicle(name.clone());
         let account = state.accounts.entry(name).or_insert_with(|| {
             Arc::new(Account {
                 vehicle,
@@ -129,6 +140,18 @@ impl Authorizer {
         });
         state.credentials.insert(chain, Arc::clone(&credential));
         Ok(credential)
+    }
+
+    /// Includes those whose last stream has ended lately.
+    pub fn list_vehicles(&self) -> Vec<(Name, Arc<Vehicle>)> {
+        let state = self.0.lock().unwrap();
+        Vec::from_iter(
+            (state.vehicles.iter()).map(|(name, (each, _))| (name.clone(), Arc::clone(each))),
+        )
+    }
+
+    pub fn restore_vehicle(&self, name: Name) -> Arc<Vehicle> {
+        self.0.lock().unwrap().find_or_add_vehicle(name)
     }
 
     /// The vehicles that have a stream.

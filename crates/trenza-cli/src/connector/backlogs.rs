@@ -14,8 +14,10 @@ use trenza_linux::exec::MemoryFile;
 
 /// A smaller backlog is left to the snapshot, so that its stream is restored without delay.
 const MIN_COPY_LENGTH: u64 = 16 << 10;
-/// What both programs copy in about half a second, which no `failover_timeout_ms` is below.
+/// What both programs copy in about half a second.
 const MAX_SNAPSHOT_LENGTH: u64 = 256 << 20;
+/// Each adds about 11 µs. With both limits reached, the pause is half of `MAX_UPGRADE_PAUSE`.
+const MAX_STREAM_COUNT: usize = 200_000;
 
 /// The offsets of some bytes of one direction, and where the file has the first.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -61,6 +63,11 @@ impl BacklogCopy {
 
     /// Fails if the snapshot would have to copy so much that the pause could reset feeds.
     pub fn check_remainder(&self, handles: &[StreamHandle]) -> Result<()> {
+        ensure!(
+            handles.len() <= MAX_STREAM_COUNT,
+            "the connector has {} streams, and the pause allows {MAX_STREAM_COUNT}",
+            handles.len()
+        );
         let count_remainder = |handle: &StreamHandle| {
             let buffered = handle.list_buffered_offsets();
             let extents = self.find_extents(handle.id(), &buffered).into_iter();

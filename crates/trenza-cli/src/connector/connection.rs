@@ -1,10 +1,12 @@
 //! Serves the streams of one gateway connection.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result};
 use trenza::resumable::{Accepted, StreamKind};
-use trenza::{Class, Connection};
+use trenza::{Class, Connection, schedule_by_class};
 use trenza_forward::service::{Origin, PlainStreams, export_states};
 use trenza_wire::connector::{
     Announcement, GatewayRequest, HEARTBEAT_INTERVAL, MAX_MESSAGE_LENGTH, RelayHeader,
@@ -23,12 +25,13 @@ use crate::config::{Name, Protocol};
 /// Serves `connection` until it closes.
 pub async fn serve(context: Arc<ConnectorContext>, connection: Connection) {
     let plain_streams = Arc::new(PlainStreams::new(&connection, &context.services));
+    let has_other_classes = Arc::new(AtomicBool::new(false));
     while let Ok((send, receive)) = connection.accept_bi().await {
         let (context, plain_streams) = (Arc::clone(&context), Arc::clone(&plain_streams));
+        let (stream, has_other_classes) = (Stream { send, receive }, has_other_classes.clone());
         tokio::spawn(async move {
-            if let Err(error) =
-                serve_stream(context, &plain_streams, Stream { send, receive }).await
-            {
+            let result = serve_stream(context, &plain_streams, &has_other_classes, stream).await;
+            if let Err(error) = result {
                 log_error(&error);
             }
         });
@@ -36,9 +39,42 @@ pub async fn serve(context: Arc<ConnectorContext>, connection: Connection) {
     }
 }
 
+/// A gateway has separate connections for `realtime`, so `has_other_classes` predicts the class of a header.
 async fn serve_stream(
     context: Arc<ConnectorContext>,
     plain_streams: &PlainStreams,
+    has_other_classes: &AtomicBool,
+    mut stream: Stream,
+) -> Result<()> {
+    let class = match has_other_classes.load(Relaxed) {
+        true => Class::Standard,
+        false => Class::Realtime,
+    };
+    let read_header = read_message(&mut stream.receive, MAX_MESSAGE_LENGTH);
+    let header = match schedule_by_class(class, read_header).await? {
+        GatewayRequest::Watch(options) => {
+            return announce_services(&context, options, &mut stream).await;
+        }
+        GatewayRequest::Control => {
+            // Only the connection that watches this connector has a control stream.
+            stream.receive.connection().release_placement();
+            match Box::pin(export_states(&context.services, stream)).await? {}
+        }
+        GatewayRequest::Revocations => {
+            match Box::pin(receive_lists(&context.revocations, stream)).await? {}
+        }
+        GatewayRequest::Relay(header) => header,
+    };
+    let target = header.request.get_target();
+    let class = Class::from(target.context("the request names no service")?.1);
+    has_other_classes.fetch_or(class != Class::Realtime, Relaxed);
+    schedule_by_class(class, serve_request(context, plain_streams, header, stream)).await
+}
+
+async fn serve_request(
+    context: Arc<ConnectorContext>,
+    plain_streams: &PlainStreams,
+    header: RelayHeader,
     mut stream: Stream,
 ) -> Result<()> {
     let RelayHeader {
@@ -47,18 +83,7 @@ async fn serve_stream(
         id,
         request,
         ..
-    } = match read_message(&mut stream.receive, MAX_MESSAGE_LENGTH).await? {
-        GatewayRequest::Watch(options) => {
-            return announce_services(&context, options, &mut stream).await;
-        }
-        GatewayRequest::Control => {
-            match Box::pin(export_states(&context.services, stream)).await? {}
-        }
-        GatewayRequest::Revocations => {
-            match Box::pin(receive_lists(&context.revocations, stream)).await? {}
-        }
-        GatewayRequest::Relay(header) => header,
-    };
+    } = header;
     let chain = certificates
         .into_iter()
         .map(|certificate| certificate.0.into());

@@ -3,6 +3,7 @@
 //! Invariant: a stream is restored together with its socket, or it is reset. A socket that no stream
 //! takes is closed with `SO_LINGER` at zero, so its service never sees a false clean end.
 
+mod order;
 mod restoration;
 
 use std::collections::HashMap;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use trenza::resumable::{ResumableId, SavedStream, SessionSnapshot, StreamHandle};
 use trenza_forward::service::{HealthSnapshot, SocketSnapshot};
 
+use self::order::BacklogOrder;
 pub use self::restoration::WaitingStreams;
 use super::ConnectorContext;
 use super::backlogs::{BacklogCopy, Extents};
@@ -42,6 +44,7 @@ struct Additions {
     omissions: Vec<(ResumableId, Extents)>,
     services: Vec<HealthSnapshot>,
     tunnel: Option<TunnelSnapshot>,
+    order: BacklogOrder,
 }
 
 /// The descriptors that belong to no stream.
@@ -98,6 +101,7 @@ impl Snapshot {
             omissions: Vec::new(),
             services: context.services.take_health_snapshots(),
             tunnel,
+            order: BacklogOrder::take(context, &open_streams),
         };
         let streams = StreamsSnapshot::take(context, open_streams, |handle| {
             let (stream, extents) = backlogs.take_snapshot(handle);

@@ -94,7 +94,8 @@ impl StreamTable {
         let table = scopeguard::guard(Arc::clone(self), move |table| {
             table.streams.lock().unwrap().remove(&id);
         });
-        tokio::spawn(budget.limit_future(async move {
+        let class = stream.request.origin.class.into();
+        let relay = budget.limit_future(async move {
             let result = tokio::select! {
                 biased;
                 error = stream.request.grant.wait_for_revocation() => Err(error),
@@ -107,7 +108,8 @@ impl StreamTable {
                 let vehicle = &stream.request.origin.vehicle.name;
                 log_error(&error.context(format!("vehicle {vehicle}")));
             }
-        }));
+        });
+        tokio::spawn(trenza::schedule_by_class(class, relay));
     }
 
     async fn relay_stream(

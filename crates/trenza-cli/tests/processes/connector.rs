@@ -12,6 +12,7 @@ mod messages;
 mod migration;
 mod outages;
 mod programs;
+mod saturation;
 mod selection;
 mod shared_connections;
 mod sites;
@@ -42,7 +43,7 @@ fn start_connector_testbed(gateway_count: u8, connector_count: usize) -> Testbed
 
 /// Forwards port `30000 + offset` through the connectors to port `31000 + offset`, and returns both
 /// addresses. `options` are further keys of the connectors' service.
-fn add_forward(
+pub fn add_forward(
     testbed: &mut Testbed,
     protocol: &str,
     class: &str,

@@ -27,7 +27,7 @@ pub use self::destinations::{Destinations, SocketHistory, Verdict};
 use self::dispatcher::Dispatcher;
 pub use self::dispatcher::WindowSlot;
 use self::host_probes::HostProbes;
-pub use self::order_gate::OrderGate;
+pub use self::order_gate::{OrderGate, OrderSnapshot};
 use self::socket_threads::SocketThreads;
 use self::sources::Sources;
 pub use self::sources::{bind_source, list_ephemeral_ports, list_spare_ports};

@@ -1,4 +1,4 @@
-//! Whether this process has sockets to spare, so that new connections can go to another.
+//! Whether this process has sockets and CPU time to spare, so that new connections can go to another.
 //!
 //! Invariant: a shortage lasts for [`SHORTAGE_DURATION`] after its latest sign. A full process frees a
 //! descriptor with each closed connection, and would otherwise attract connections again at once.
@@ -17,8 +17,8 @@ const SHORTAGE_DURATION: Duration = Duration::from_secs(10);
 pub struct CapacityMonitor(Mutex<[Option<Instant>; 2]>);
 
 impl CapacityMonitor {
-    /// A limit of the process has refused a socket of `class`.
-    pub(super) fn record_shortage(&self, class: ClassName) {
+    /// A limit of the process has refused a socket of `class`, or it lacks the CPU time for more.
+    pub fn record_shortage(&self, class: ClassName) {
         self.0.lock().unwrap()[select_index(class)] = Some(Instant::now());
     }
 

@@ -39,7 +39,8 @@ impl Connection {
 
     fn find_policed_peer(&self, context: &EndpointContext) -> Option<PeerId> {
         let is_policed = context.overload.is_queue_delayed(InputQueue::Feed)
-            && self.registration.uses_feed_queue;
+            && self.registration.uses_feed_queue
+            && self.registration.has_feed_limit;
         is_policed.then(|| Some(self.registration.peer?.0))?
     }
 

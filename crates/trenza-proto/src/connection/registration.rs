@@ -46,6 +46,8 @@ pub(crate) struct Registration {
     pub(crate) is_tentative: bool,
     /// Server: its connection IDs, except the handshake's, select the feed queue.
     pub(crate) uses_feed_queue: bool,
+    /// Server: the peer is one vehicle, whose rate in that queue is limited.
+    pub(crate) has_feed_limit: bool,
     /// The peer, and one more than the key in its member list. The niche keeps `Connection` in its size class.
     pub(crate) peer: Option<(PeerId, NonZeroUsize)>,
     /// What the connection has been charged in the memory budget.

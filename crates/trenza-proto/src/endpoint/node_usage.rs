@@ -10,8 +10,8 @@ use crate::shared_counter::SharedCounter;
 pub struct NodeUsage {
     pub(crate) memory: MemoryUsage,
     pub(crate) handshake_count: SharedCounter,
-    /// Indexed by worker.
-    placements: Arc<Mutex<Vec<Placement>>>,
+    /// For the connections that are not `realtime`, and those that are. Each is indexed by worker.
+    placements: [Arc<Mutex<Vec<Placement>>>; 2],
 }
 
 /// Each clone counts as one connection of its worker.
@@ -19,9 +19,14 @@ pub struct NodeUsage {
 pub(crate) struct Placement(Arc<()>);
 
 impl NodeUsage {
-    /// Selects the worker that has the fewest of the connections placed by this method.
-    pub(crate) fn place_connection(&self, worker_count: u16) -> Option<(u16, Placement)> {
-        let mut placements = (self.placements.lock()).unwrap_or_else(PoisonError::into_inner);
+    /// Selects the worker that has the fewest of the connections placed with this `is_realtime`.
+    pub(crate) fn place_connection(
+        &self,
+        worker_count: u16,
+        is_realtime: bool,
+    ) -> Option<(u16, Placement)> {
+        let placements = self.placements[usize::from(is_realtime)].lock();
+        let mut placements = placements.unwrap_or_else(PoisonError::into_inner);
         placements.resize_with(worker_count.into(), Placement::default);
         let workers = (0..).zip(placements.iter());
         let (index, placement) = workers.min_by_key(|(_, each)| Arc::strong_count(&each.0))?;

@@ -159,13 +159,11 @@ impl Server {
         }
         self.remove_handshake(connection);
         let id = handshake.ids().local;
-        // A connector has few connections, so a random choice would load its workers unevenly. Only
-        // the `realtime` ones relay streams.
-        let is_balanced = certificate.is_some()
-            && !self.tls.has_unique_clients()
-            && is_realtime_id(&handshake.ids().original_destination);
+        // A connector has few connections, so a random choice would load its workers unevenly.
+        let is_balanced = certificate.is_some() && !self.tls.has_unique_clients();
+        let is_realtime = is_realtime_id(&handshake.ids().original_destination);
         let (least_loaded, placement) = is_balanced
-            .then(|| self.config.usage.place_connection(self.config.worker_count))
+            .then(|| (self.config.usage).place_connection(self.config.worker_count, is_realtime))
             .flatten()
             .unzip();
         let worker = certificate.map(|certificate| match self.tls.has_unique_clients() {
@@ -267,9 +265,9 @@ impl Server {
             return connections.check_silent_peer(context, peer);
         }
 
-        // A connector's clients are gateways, whose connections carry all classes of many vehicles.
+        // A connector's clients are gateways, whose connections carry the feeds of many vehicles.
+        connection.registration.has_feed_limit = self.tls.has_unique_clients();
         connection.registration.uses_feed_queue = context.has_feed_queue
-            && self.tls.has_unique_clients()
             && (connection.handshake())
                 .is_some_and(|handshake| is_realtime_id(&handshake.ids().original_destination));
         connection.run_isolated(context, |connection, context| {
@@ -350,6 +348,13 @@ impl Endpoint {
     /// [`InputQueue::Feed`]. The caller must then read that queue first.
     pub fn enable_feed_queue(&mut self) {
         self.core.context.has_feed_queue = true;
+    }
+
+    /// Server: stops counting the connection `handle` as a load of this worker, when it places others.
+    pub fn release_placement(&mut self, handle: ConnectionHandle) {
+        if let Role::Server(server) = &mut self.role {
+            server.placements.retain(|(other, _)| *other != handle);
+        }
     }
 
     /// Server: records a read from `queue`. Without these samples, the worker infers a queue from RTTs.

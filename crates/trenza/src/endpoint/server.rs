@@ -214,7 +214,10 @@ fn start_worker(
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .thread_name("trenza-blocking")
-        .on_thread_park(crate::worker::sleep_through_pause)
+        .on_thread_park(|| {
+            crate::worker::record_idle_period();
+            crate::worker::sleep_through_pause();
+        })
         .build()?;
     // Unlike dropping, this waits for no blocking task and is allowed inside another runtime.
     let runtime = scopeguard::guard(runtime, tokio::runtime::Runtime::shutdown_background);
@@ -237,6 +240,7 @@ fn start_worker(
     runtime.spawn(group.reloader.clone().run());
     let handle = runtime.handle().clone();
     let run_worker = move || {
+        crate::worker::enable_class_queues();
         // Without one of its workers, the server would silently ignore that worker's clients.
         if runtime.block_on(runtime.spawn(driver.run())).is_err() {
             group

@@ -19,7 +19,7 @@ use super::{
     AcceptorConfig, MAX_LABEL_LENGTH, Receiver, Rejection, ResumableId, Sender, SessionId, Stats,
     StreamKind,
 };
-use crate::{Class, RecvStream, SendStream};
+use crate::{Class, RecvStream, SendStream, schedule_by_class};
 
 /// A client writes the first frame together with the prefix, and attaches again after this timeout.
 const FIRST_FRAME_TIMEOUT: Duration = Duration::from_secs(30);
@@ -232,10 +232,10 @@ impl Acceptor {
         let (table, run_stream) = (Arc::clone(&self.table), driver.run());
         let registration =
             scopeguard::guard((), move |()| drop(table.lock().remove_stream(&owner, id)));
-        tokio::spawn(async move {
+        tokio::spawn(schedule_by_class(self.class, async move {
             run_stream.await;
             drop(registration);
-        });
+        }));
     }
 
     /// A stream whose first attachment `is_reset` uses up its number, and never reaches the application.

@@ -187,6 +187,12 @@ impl Connection {
         self.update(|connection, _| connection.set_congestion_algorithm(algorithm));
     }
 
+    /// Tells a connector that this connection carries no load, which then does not affect the choice of workers.
+    #[doc(hidden)]
+    pub fn release_placement(&self) {
+        (self.0.worker.lock_state().endpoint).release_placement(self.0.handle);
+    }
+
     /// The age of the oldest undelivered `realtime` byte, and whether a backup link carries the class.
     pub fn realtime_status(&self) -> RealtimeStatus {
         self.inspect(|connection, _| connection.realtime_status())

@@ -1,5 +1,6 @@
 //! One protocol endpoint, shared between the task that drives it and the application's handles.
 
+mod class_queues;
 mod confirmation;
 mod connection;
 mod driver;
@@ -29,6 +30,8 @@ use self::sinks::ReadySink;
 use crate::ConnectionError;
 use crate::gateway_entry::GatewayEntry;
 
+pub use class_queues::{count_idle_periods, schedule_by_class};
+pub(crate) use class_queues::{enable_class_queues, record_idle_period};
 pub use connection::Connection;
 pub(crate) use driver::{Command, Driver, Handler, Inbox, Server, create_inbox};
 pub(crate) use pause::{

@@ -15,6 +15,7 @@ use trenza::Class;
 use trenza::resumable::{Receiver, ResumableId, SavedStream, Sender, StreamKind};
 use trenza_forward::service::{Origin, SocketSnapshot};
 use trenza_linux::exec::{Inheritance, MemoryFile};
+use trenza_wire::protocol::OrderTicket;
 
 use super::{Snapshot, StreamRecord};
 use crate::config::{ClassName, Name};
@@ -66,11 +67,13 @@ impl Snapshot {
             let chain = chain.iter().map(|each| each.to_vec().into());
             context.authorizer.restore_chain(chain.collect()).ok()
         }));
+        let mut tickets = self.additions.order.restore(context);
         let mut omissions = HashMap::<_, _>::from_iter(self.additions.omissions);
         let mut backlogs = HashMap::<BacklogKey, Backlog>::new();
         for record in self.streams.streams {
             let extents = omissions.remove(&record.stream.snapshot.id());
-            let stream = InheritedStream::new(record, &credentials, inheritance);
+            let ticket = tickets.remove(&record.stream.snapshot.id());
+            let stream = InheritedStream::new(record, ticket, &credentials, inheritance);
             match extents.zip(stream.service.clone()) {
                 Some((extents, service)) => {
                     let key = (stream.vehicle.clone(), service);
@@ -121,6 +124,7 @@ impl InheritedStream {
     /// `credentials` has an entry for each chain of the snapshot.
     fn new(
         record: StreamRecord,
+        ticket: Option<OrderTicket>,
         credentials: &[Option<Arc<Credential>>],
         inheritance: &mut Inheritance,
     ) -> Self {
@@ -136,7 +140,7 @@ impl InheritedStream {
                     vehicle: Arc::clone(credential.vehicle()),
                     address: relay.vehicle_address,
                     class,
-                    ticket: None,
+                    ticket: ticket.map(Box::new),
                 },
                 grant: credential.authorize_session(Some(id.session)),
                 kind,

@@ -78,6 +78,10 @@ fn create_snapshot() -> Snapshot {
             "omissions": [[{"session": ([11; 16]), "number": 0}, [create_extent(39), create_extent(42)]]],
             "services": [create_service("tcp", json!({"Ok": null})), create_service("udp", json!({"Err": "failed"}))],
             "tunnel": create_tunnel_snapshot(),
+            "order": {
+                "gates": [["ambulance-001", [[60, {"next_index": 61, "first_refused_index": 62}]]]],
+                "tickets": [[{"session": ([11; 16]), "number": 1}, {"chain": 60, "index": 63}]],
+            },
         },
     });
     serde_json::from_value(snapshot).unwrap()
@@ -116,7 +120,7 @@ fn create_tunnel_snapshot() -> Value {
 fn the_encoding_changes_only_with_the_format_version() {
     let bytes = create_snapshot().encode().unwrap();
     let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
-    assert_eq!((FORMAT_VERSION, digest.as_str()), (3, "492aaa22c8eac81f"));
+    assert_eq!((FORMAT_VERSION, digest.as_str()), (3, "1d1aa3d519bee54a"));
     assert_eq!(Snapshot::decode(&bytes).unwrap().encode().unwrap(), bytes);
 }
 

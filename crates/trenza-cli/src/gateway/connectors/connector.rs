@@ -10,13 +10,13 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trenza_forward::service::{StateSource, Vehicle};
-use trenza_wire::connector::{Capacity, GatewayRequest, RelayHeader};
+use trenza_wire::connector::{Capacity, GatewayRequest, MAX_UPGRADE_PAUSE, RelayHeader};
 use trenza_wire::control::ConnectorState;
 use trenza_wire::protocol::{InstanceId, Refusal, Stream};
 use trenza_wire::status::{ConnectionState, RemoteConnectorStatus};
 
 use super::confirmation::Responders;
-use super::dialer::{CONNECT_TIMEOUT, DialSettings, Traffic};
+use super::dialer::{CONNECT_TIMEOUT, DialSettings, Priority, Traffic};
 use super::monitor::{Monitor, State};
 use crate::config::{ClassName, Name};
 
@@ -34,6 +34,7 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(600);
 pub struct Connector {
     monitor: Arc<Monitor>,
     pub responders: Responders,
+    pub creation_time: Instant,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -69,6 +70,7 @@ impl Connector {
         Arc::new(Self {
             monitor,
             responders: Responders::default(),
+            creation_time: Instant::now(),
             _task: AbortOnDropHandle::new(task),
         })
     }
@@ -113,12 +115,13 @@ impl Connector {
 
     /// `failover_timeout` is that of the service for which a vehicle asks.
     pub fn get_state(&self, instance: InstanceId, failover_timeout: Duration) -> ConnectorState {
-        let remaining = failover_timeout.saturating_sub(self.monitor.get_silence());
+        let silence = self.monitor.get_silence();
         self.inspect_state(|state| match state.latest_instance == Some(instance) {
             true if state.is_port_closed => ConnectorState::PortClosed,
-            true if state.is_silent => ConnectorState::Silent {
-                failover_in_ms: remaining.as_micros().div_ceil(1000) as u32,
-            },
+            true if state.is_silent => {
+                let pause = MAX_UPGRADE_PAUSE * state.is_upgrading.into();
+                describe_silence(failover_timeout + pause, silence)
+            }
             true => ConnectorState::Answering,
             false
                 if state.ended_instances.contains(&instance)
@@ -193,12 +196,16 @@ impl Connector {
             .request
             .get_target()
             .context("the request names no service")?;
-        let is_wan = class != ClassName::Realtime && self.inspect_state(|state| state.is_remote);
+        let priority = match class {
+            ClassName::Realtime => Priority::Realtime,
+            _ if self.inspect_state(|state| state.is_remote) => Priority::Wan,
+            _ => Priority::Standard,
+        };
         let request = GatewayRequest::Relay(header);
         let (start, mut delays_ms) = (Instant::now(), REDIAL_DELAYS_MS.into_iter());
         let mut stream = loop {
             match (
-                self.try_open_stream(&request, &traffic, is_wan).await,
+                self.try_open_stream(&request, &traffic, priority).await,
                 delays_ms.next(),
             ) {
                 (Err(_), Some(delay_ms)) if start.elapsed() < CONNECT_TIMEOUT => {
@@ -215,14 +222,24 @@ impl Connector {
         &self,
         request: &GatewayRequest,
         traffic: &Traffic,
-        is_wan: bool,
+        priority: Priority,
     ) -> Result<Stream> {
-        let connection = self.monitor.dialer.get_connection(traffic.clone(), is_wan);
+        let connection = self
+            .monitor
+            .dialer
+            .get_connection(traffic.clone(), priority);
         Stream::open(&timeout(CONNECT_TIMEOUT, connection).await??, request).await
     }
 
     fn inspect_state<T>(&self, inspect: impl FnOnce(&State) -> T) -> T {
         self.monitor.inspect_state(inspect)
+    }
+}
+
+pub fn describe_silence(timeout: Duration, silence: Duration) -> ConnectorState {
+    let remaining = timeout.saturating_sub(silence);
+    ConnectorState::Silent {
+        failover_in_ms: remaining.as_micros().div_ceil(1000) as u32,
     }
 }
 

@@ -76,7 +76,16 @@ struct SlotKey {
     /// Each worker has its own connections, so relayed bytes never change threads.
     worker: ThreadId,
     traffic: Traffic,
-    is_wan: bool,
+    priority: Priority,
+}
+
+/// Feeds share no connection with other classes, whose backlog would precede them at the connector.
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub enum Priority {
+    Realtime,
+    Standard,
+    /// The other classes between two sites, which yield to feeds at their bottleneck.
+    Wan,
 }
 
 /// Which streams share a connection.
@@ -103,7 +112,7 @@ impl ConnectorDialer {
 
     /// Opens a connection from a new port. The current runtime drives it.
     ///
-    /// The connector spreads those whose `class` is `Realtime` evenly over its workers.
+    /// The connector spreads those of each `class` evenly over its workers.
     pub async fn dial(&self, class: Class, traffic: &Traffic) -> Result<Connection> {
         let settings = &self.settings;
         let mut transport = adapt_transport(settings.transport.clone());
@@ -133,17 +142,16 @@ impl ConnectorDialer {
         Ok(connection)
     }
 
-    /// The current worker's connection, which is dialed if there is none. One that `is_wan` yields to
-    /// the others at their bottleneck.
+    /// The current worker's connection, which is dialed if there is none.
     pub async fn get_connection(
         self: &Arc<Self>,
         traffic: Traffic,
-        is_wan: bool,
+        priority: Priority,
     ) -> Result<Connection> {
         let key = SlotKey {
             worker: std::thread::current().id(),
             traffic: traffic.clone(),
-            is_wan,
+            priority,
         };
         let slot = Arc::clone(self.slots.lock().unwrap().entry(key).or_default());
         let mut slot = slot.lock_owned().await;
@@ -153,7 +161,14 @@ impl ConnectorDialer {
         // The dial outlives its caller, which may have spent most of its timeout waiting for the lock.
         let dialer = Arc::clone(self);
         let dial = async move {
-            let connection = dialer.dial(Class::Realtime, &traffic).await?;
+            let class = match priority {
+                Priority::Realtime => Class::Realtime,
+                Priority::Standard | Priority::Wan => Class::Standard,
+            };
+            let (connection, is_wan) = (
+                dialer.dial(class, &traffic).await?,
+                priority == Priority::Wan,
+            );
             if is_wan {
                 connection.set_congestion_algorithm(WAN_CONGESTION);
             }
@@ -233,7 +248,10 @@ mod tests {
     /// Cancels every call that cannot return at once.
     async fn poll_connection(dialer: &Arc<ConnectorDialer>, traffic: Traffic) -> Connection {
         for _ in 0..3000 {
-            if let Some(result) = dialer.get_connection(traffic.clone(), false).now_or_never() {
+            if let Some(result) = dialer
+                .get_connection(traffic.clone(), Priority::Standard)
+                .now_or_never()
+            {
                 return result.unwrap();
             }
             tokio::time::sleep(Duration::from_millis(10)).await;

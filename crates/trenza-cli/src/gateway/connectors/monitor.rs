@@ -63,6 +63,8 @@ pub struct State {
     /// Whether the connector and the gateway name different sites.
     pub is_remote: bool,
     pub is_silent: bool,
+    /// Set from the close before an upgrade in place until the next announcement.
+    pub is_upgrading: bool,
     /// Set from [`Verdict::PortClosed`] until the next announcement.
     pub is_port_closed: bool,
     /// Whether the latest lookup of the connector's name lacked this address.
@@ -130,6 +132,13 @@ impl Monitor {
             };
             let connection = self.connection.lock().unwrap().take();
             let reason = connection.and_then(|connection| connection.close_reason());
+            if let Some(ConnectionError::PeerApplication {
+                code: CLOSE_CODE_UPGRADING,
+                ..
+            }) = reason
+            {
+                self.update_state(|state| state.is_upgrading = true);
+            }
             match reason {
                 // The announcement stays, so that streams wait for the new program. If the close is
                 // lost, that program sends a stateless reset.
@@ -174,9 +183,8 @@ impl Monitor {
             self.apply_verdict()?;
             bail!(PortClosed);
         }
-        // It carries no load, so the connector must not count it. Its stream still has priority.
-        let connection = (self.dialer.dial(Class::Standard, &Traffic::Resumable)).await?;
-        connection.set_default_class(Class::Realtime);
+        // Behind the backlog of other classes, a busy connector would seem silent.
+        let connection = (self.dialer.dial(Class::Realtime, &Traffic::Resumable)).await?;
         *self.connection.lock().unwrap() = Some(connection.clone());
         let notices = &self.dialer.settings.notices;
         let source = StateSource::Connector(self.dialer.address);
@@ -221,7 +229,7 @@ impl Monitor {
                 (state.recorded_instances).extend(announcement.is_stopping.then_some(instance));
                 state.is_remote = is_remote;
                 let is_new = state.latest_instance.replace(instance).is_none();
-                (state.is_silent, state.is_port_closed) = (false, false);
+                (state.is_silent, state.is_port_closed, state.is_upgrading) = (false, false, false);
                 if state.announcement.replace(announcement).is_none() || is_new {
                     info!(address = %self.dialer.address, "connector connected");
                 }

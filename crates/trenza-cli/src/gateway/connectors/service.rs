@@ -13,7 +13,7 @@ use trenza_proto::rank_gateways;
 use trenza_wire::control::{ConnectorReport, ConnectorState};
 use trenza_wire::protocol::{InstanceId, Refusal};
 
-use super::connector::{Connector, Preference};
+use super::connector::{Connector, Preference, describe_silence};
 use super::process_indexes::{AddressState, group_addresses};
 use super::resolver::ConnectorName;
 use crate::config::ConnectorServiceConfig;
@@ -147,7 +147,10 @@ impl ConnectorService {
     }
 
     pub fn create_report(&self, instance: InstanceId, is_answer: bool) -> ConnectorReport {
-        let state = self.get_state(instance);
+        let state = match self.get_state(instance) {
+            ConnectorState::Unknown => self.describe_unknown_instance(),
+            state => state,
+        };
         let is_alternative = |connector: &Arc<Connector>| {
             (connector.get_preference(&self.config.name, None)).is_some_and(Preference::is_serving)
         };
@@ -156,6 +159,19 @@ impl ConnectorService {
             has_alternative: state != ConnectorState::Answering
                 && self.list_connectors().iter().any(is_alternative),
             is_answer,
+        }
+    }
+
+    /// A process that this gateway has never heard has been silent for as long as it has watched every
+    /// address. That ends no stream while another gateway hears it.
+    fn describe_unknown_instance(&self) -> ConnectorState {
+        let connectors = self.list_connectors();
+        let is_starting = self.names.iter().any(|name| name.is_starting());
+        match connectors.iter().map(|each| each.creation_time).max() {
+            Some(time) if !is_starting => {
+                describe_silence(self.config.failover_timeout, time.elapsed())
+            }
+            _ => ConnectorState::Unknown,
         }
     }
 

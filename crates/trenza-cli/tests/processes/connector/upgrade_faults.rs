@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use toml::toml;
-use trenza_testbed::{Feed, FeedEnd, FeedRate, Node, Service, Testbed};
+use trenza_testbed::{Connection, Feed, FeedEnd, FeedRate, Node, Service, Testbed};
 
 use super::upgrade::{
     assert_bytes_and_end, assert_complete_feeds, fill_buffers, request_upgrade, start_busy_feeds,
@@ -18,7 +18,8 @@ use super::upgrade::{
 };
 use super::{create_connector_testbed, start_connector_testbed};
 use crate::operations::{
-    assert_delivery, assert_read_reset, assert_successful_exit, run_successfully, wait_until,
+    assert_delivery, assert_read_reset, assert_successful_exit, run_successfully, wait_for_status,
+    wait_until,
 };
 use crate::power_loss::Mount;
 use crate::support::PROGRAM;
@@ -37,7 +38,12 @@ struct Installation {
 
 impl Installation {
     fn start() -> Self {
-        let mut testbed = create_connector_testbed(2, 1);
+        Self::start_with_connectors(1)
+    }
+
+    /// Only the first connector is started.
+    fn start_with_connectors(count: usize) -> Self {
+        let mut testbed = create_connector_testbed(2, count);
         let path = testbed.directory().join("trenza");
         let config = std::fs::read_to_string(testbed.connectors[0].config_path()).unwrap();
         let name = testbed.connectors[0].name.clone();
@@ -50,7 +56,9 @@ impl Installation {
         );
         (testbed.connectors[0].merge_config(config.parse().unwrap())).unwrap();
         symlink(PROGRAM, &path).unwrap();
+        let others = testbed.connectors.split_off(1);
         testbed.start().unwrap();
+        testbed.connectors.extend(others);
         Self { testbed, path }
     }
 
@@ -201,6 +209,34 @@ fn a_pause_between_the_programs_closes_nothing() {
     let feed = Feed::start(&connection.client, &connection.server, FeedRate::MONITOR);
     assert_complete_feeds(&[feed.unwrap()]);
     assert_complete_feeds(&feeds);
+}
+
+/// Returns a feed of the first of two connectors, whose next program runs `start_step` first.
+fn start_feed_beside_another_connector(start_step: &str) -> (Installation, Connection) {
+    let mut installation = Installation::start_with_connectors(2);
+    let monitor = installation.testbed.connect(0, Service::Monitor).unwrap();
+    installation.testbed.connectors[1].start().unwrap();
+    for gateway in &installation.testbed.gateways {
+        wait_for_status(gateway, "/connectors/1/state", "connected");
+    }
+    installation.install_script(":", start_step);
+    (installation, monitor)
+}
+
+/// The pause is that of about 270,000 connections.
+#[test]
+fn a_pause_beyond_the_failover_timeout_resets_no_feed() {
+    let (installation, monitor) = start_feed_beside_another_connector("sleep 3");
+    upgrade_connector(&installation.testbed);
+    assert_delivery(&monitor.client, &monitor.server);
+    assert_delivery(&monitor.server, &monitor.client);
+}
+
+#[test]
+fn a_feed_leaves_a_next_program_that_hangs() {
+    let (installation, monitor) = start_feed_beside_another_connector("exec sleep 60");
+    installation.connector().send_signal(Signal::USR2).unwrap();
+    assert_read_reset(&monitor.client);
 }
 
 #[test]

@@ -98,6 +98,27 @@ fn the_messages_of_an_outage_arrive_in_order_although_a_reload_divides_them() {
     }
 }
 
+/// The backlog needs over 2 s on the link. A lost order would cost the node's timeout of 5 s.
+#[test]
+fn a_backlog_continues_in_order_through_upgrades_of_its_connector() {
+    let mut testbed = start_testbed_with_links(&[(0.01, false)], true);
+    let _open = start_outage(&mut testbed);
+    for index in 0..250 {
+        send_message(&testbed, &vec![index; 1 + usize::from(index % 4) * 12_000]);
+    }
+    sleep(Duration::from_secs(2));
+    set_outages(&mut testbed, &[0], &[]);
+    for index in 0..250 {
+        if [10, 100].contains(&index) {
+            crate::connector::upgrade::upgrade_connector(&testbed);
+        }
+        let start = std::time::Instant::now();
+        assert_eq!(receive_message(&testbed)[0], index);
+        let delay = start.elapsed();
+        assert!(index < 10 || delay < Duration::from_secs(4), "{delay:?}");
+    }
+}
+
 /// The agent starts without coverage. The long message exceeds the socket's window, which hides its FIN.
 #[test]
 fn a_long_message_waits_for_a_gateway_for_longer_than_an_open_client() {

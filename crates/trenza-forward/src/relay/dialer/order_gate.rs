@@ -3,10 +3,12 @@
 //! Invariant: a stream passes after each earlier one of its chain, unless that has not arrived within
 //! [`ARRIVAL_TIMEOUT`]. Once one has been refused, no later one passes.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use trenza_wire::protocol::OrderTicket;
@@ -16,7 +18,7 @@ const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A forward has one chain at a time. Beyond this number, the least recently used one is forgotten.
 const MAX_CHAIN_COUNT: usize = 64;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
 struct Chain {
     next_index: u64,
     first_refused_index: u64,
@@ -26,7 +28,39 @@ struct Chain {
 #[derive(Default)]
 pub struct OrderGate(Mutex<VecDeque<(u32, watch::Sender<Chain>)>>);
 
+/// What a connector's next program must know of an [`OrderGate`]. A change needs a new version of its format.
+#[derive(Debug, Deserialize, Serialize)]
+pub struct OrderSnapshot(Vec<(u32, Chain)>);
+
 impl OrderGate {
+    /// `tickets` are those of the streams without a connection, which will wait for their turn again. The
+    /// ones that have passed get the indices just before the chain's next, so that they wait for no other.
+    pub fn take_snapshot(&self, mut tickets: Vec<&mut OrderTicket>) -> Option<OrderSnapshot> {
+        let chains = self.0.lock().unwrap();
+        let mut chains = Vec::from_iter(chains.iter().map(|(id, each)| (*id, *each.borrow())));
+        tickets.sort_by_key(|ticket| Reverse(ticket.index));
+        for ticket in tickets {
+            if let Some((_, chain)) = chains.iter_mut().find(|(id, _)| *id == ticket.chain)
+                && ticket.index < chain.next_index
+            {
+                chain.next_index -= 1;
+                // It has passed before that refusal, which must not apply to it now.
+                if ticket.index < chain.first_refused_index {
+                    chain.next_index = chain.next_index.min(chain.first_refused_index - 1);
+                }
+                ticket.index = chain.next_index;
+            }
+        }
+        (!chains.is_empty()).then_some(OrderSnapshot(chains))
+    }
+
+    pub fn restore_snapshot(&self, snapshot: OrderSnapshot) {
+        let chains = snapshot.0.into_iter();
+        *self.0.lock().unwrap() = chains
+            .map(|(id, each)| (id, watch::Sender::new(each)))
+            .collect();
+    }
+
     /// Returns false if an earlier stream has been refused. Otherwise the caller must join the service's
     /// queue before it yields.
     pub async fn wait_for_turn(&self, ticket: OrderTicket) -> bool {
@@ -96,6 +130,30 @@ mod tests {
     #[tokio::test]
     async fn streams_pass_in_order_until_the_first_refusal() {
         join_all((0..100).map(pass_chains)).await;
+    }
+
+    /// Of 30 streams, a random number have passed, and some of those have no connection yet.
+    #[tokio::test]
+    async fn a_restored_gate_passes_the_remaining_streams_in_order_without_a_timeout() {
+        for seed in 0..100 {
+            let (mut random, gate) = (StdRng::seed_from_u64(seed), OrderGate::default());
+            let (passed_count, mut tickets) = (random.random_range(1..=30), Vec::new());
+            for index in 0..30 {
+                let ticket = OrderTicket { chain: 1, index };
+                assert!(index >= passed_count || gate.wait_for_turn(ticket).await);
+                if index >= passed_count || random.random() {
+                    tickets.push(ticket);
+                }
+            }
+            let (restored, passed) = (&OrderGate::default(), &RefCell::new(Vec::new()));
+            restored.restore_snapshot(gate.take_snapshot(tickets.iter_mut().collect()).unwrap());
+            let streams = (tickets.iter().enumerate().rev()).map(|(position, ticket)| async move {
+                assert!(restored.wait_for_turn(*ticket).await);
+                passed.borrow_mut().push(position);
+            });
+            let result = timeout(ARRIVAL_TIMEOUT - Duration::from_secs(1), join_all(streams)).await;
+            assert!(result.is_ok() && passed.borrow().is_sorted(), "seed {seed}");
+        }
     }
 
     #[tokio::test]
