@@ -9,3 +9,13 @@
 **What remains.** The very first start must create its directory and its secret. A disk that also blocks reads delays every start, since it may hold the renewed certificate.
 
 **Test.** `an_agent_that_starts_on_a_frozen_state_disk_carries_its_feed`.
+
+## Gateways and connectors
+
+**Found by** the same check. They served nothing until the thaw, because their start also wrote `server-process` and tried the disk for the record of UDP ports.
+
+**Fix.** Both run on such a thread too. While one write is blocked, the start waits only 100 ms for each further one.
+
+**Cost.** Without `server-process`, a gateway whose `node_id` has changed resets its predecessor's connections [later](restart-with-a-new-node-id.md).
+
+**Tests.** `a_gateway_that_starts_on_a_frozen_state_disk_carries_its_feed`, `a_connector_that_starts_on_a_frozen_state_disk_carries_its_feed`.

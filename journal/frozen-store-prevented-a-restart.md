@@ -17,3 +17,14 @@ would also let the supervisor see the exit, at the cost of a protocol and a copy
 **Still open.** A supervisor learns of the exit only when the last thread ends. systemd therefore does not restart the gateway by itself, and `systemctl restart` first waits for its stop timeouts. A sandbox that forbids `unshare`, as Docker's does, keeps the shared table.
 
 **Test.** `a_gateway_that_is_killed_during_a_blocked_upload_can_start_again`.
+
+## Why one process cannot exit
+
+A write to a frozen file system waits for the thaw, and SIGKILL does not end that wait, as `exit_with_frozen_store` shows. A parent learns of an exit only after the process's last thread. A freeze can begin between any check and the write
+that follows it. So a process that writes files, to its store or to its state directory, cannot be sure to exit, and only a second process could fix this. None of these was built:
+
+| Option | What stands in its way |
+| --- | --- |
+| A process for the store | A protocol and a copy of every byte, and another for the state directory |
+| The store's threads as processes that share the memory | Tokio's pool creates those threads, and one that is killed alone would keep its locks |
+| A small parent that the supervisor watches | A pause or a measurement by process ID would reach the wrong process |

@@ -6,7 +6,7 @@ from entries import NEEDS_LOOP_DEVICE, create_check, create_regression, run_entr
 # fmt: off
 ENTRIES = [
     create_regression("uploads.check_wrong_bind_mount_on_one_node"),
-    create_check("uploads.check_exit_with_frozen_store", "a blocked thread outlives SIGKILL", marks=[NEEDS_LOOP_DEVICE]),
+    create_check("uploads.check_exit_with_frozen_store", "a blocked thread outlives SIGKILL", strict=True, marks=[NEEDS_LOOP_DEVICE]),
     create_regression("uploads.check_store_filled_by_one_file"),
 ]
 # fmt: on

@@ -2,11 +2,16 @@
 
 use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
+
+use parking_lot::Mutex;
 
 /// Each job holds about one packet's record.
 const MAX_QUEUED_JOBS: usize = 16_384;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Applies while an earlier job is blocked, so that the several writes of a start do not add up.
+const BLOCKED_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -16,10 +21,20 @@ type Job = Box<dyn FnOnce() + Send>;
 pub fn run_with_disk_timeout<T: Send + 'static>(
     job: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
-    let (sender, receiver) = sync_channel(1);
+    /// Can be upgraded while the latest job that has timed out still runs.
+    static BLOCKED_JOB: Mutex<Weak<()>> = Mutex::new(Weak::new());
+    let ((sender, receiver), token) = (sync_channel(1), Arc::new(()));
+    let weak_token = Arc::downgrade(&token);
     let builder = std::thread::Builder::new().name("trenza-files".into());
-    builder.spawn(move || drop(sender.send(job()))).ok()?;
-    receiver.recv_timeout(WAIT_TIMEOUT).ok()
+    (builder.spawn(move || drop((sender.send(job()), token)))).ok()?;
+    let timeout = match BLOCKED_JOB.lock().strong_count() {
+        0 => WAIT_TIMEOUT,
+        _ => BLOCKED_WAIT_TIMEOUT,
+    };
+    let result = receiver.recv_timeout(timeout);
+    result
+        .inspect_err(|_| *BLOCKED_JOB.lock() = weak_token)
+        .ok()
 }
 
 /// Runs jobs in order. The thread ends with the last clone.

@@ -60,13 +60,19 @@ pub(crate) fn register_server(
     node_id: u16,
     listen: SocketAddr,
 ) -> Option<File> {
-    let serials = workers.iter().map(|_| rand::random()).collect();
-    let record = ProcessRecord { node_id, serials };
-    let (file, previous) = replace_record(&state_directory.join(FILE_NAME), &record, listen)
+    let serials = Vec::from_iter(workers.iter().map(|_| rand::random()));
+    let record = ProcessRecord {
+        node_id,
+        serials: serials.clone(),
+    };
+    let path = state_directory.join(FILE_NAME);
+    // A record that is written after the timeout has no lock, but no connection has its serials.
+    let result = crate::run_with_disk_timeout(move || replace_record(&path, &record, listen));
+    let (file, previous) = (result.unwrap_or_else(|| Err(io::ErrorKind::TimedOut.into())))
         .inspect_err(|error| tracing::warn!(?state_directory, %error, "cannot write {FILE_NAME}"))
         .ok()?;
     let earlier_serials = previous.as_ref().map_or(&[][..], |record| &record.serials);
-    for (worker, serial) in workers.iter_mut().zip(record.serials) {
+    for (worker, serial) in workers.iter_mut().zip(serials) {
         worker.limit_stateless_resets(serial, earlier_serials);
         if let Some(previous) = &previous {
             worker.set_previous_node_id(previous.node_id);

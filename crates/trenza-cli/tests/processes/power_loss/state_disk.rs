@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use nix::sched::{CloneFlags, unshare};
 use rustix::process::Signal;
 use trenza_linux::state_file::StateFile;
-use trenza_testbed::{Node, Service};
+use trenza_testbed::{Node, Service, Testbed, wait_for};
 
 use super::Mount;
 use crate::operations::*;
@@ -86,15 +86,16 @@ fn a_state_disk_that_returns_gets_the_next_save() {
     assert_eq!(StateFile::open::<u32>(path).1, 3);
 }
 
-#[test]
-#[ignore = "needs root and a loop device"]
-fn an_agent_that_starts_on_a_frozen_state_disk_carries_its_feed() {
+/// Restarts the node that `select_node` returns, whose subcommand is `role`, on a frozen state disk.
+fn check_start_on_frozen_disk(role: &str, select_node: fn(&mut Testbed) -> &mut Node) {
     let mut testbed = create_clean_testbed(1, 1, 200);
-    let directory = testbed.agents[0].state_directory();
+    testbed.add_connectors(1).unwrap();
+    crate::connector::add_forward(&mut testbed, "udp", "video", 0, Default::default());
+    let directory = select_node(&mut testbed).state_directory();
     let _mount = Mount::create(&directory);
     testbed.start().unwrap();
     testbed.connect(0, Service::Monitor).unwrap();
-    testbed.agents[0].kill();
+    select_node(&mut testbed).kill();
     fs::create_dir_all(directory.join("held-messages")).unwrap();
     fs::write(directory.join("held-messages/records.0"), "1").unwrap();
     // The script thaws the disk when its input closes, also if this process is killed.
@@ -104,18 +105,33 @@ fn an_agent_that_starts_on_a_frozen_state_disk_carries_its_feed() {
     let mut freezer = command.stdin(Stdio::piped()).spawn().unwrap();
     wait_until("the freeze", || testbed.directory().join("frozen").exists());
 
-    let agent = &mut testbed.agents[0];
-    agent.process = Some(
-        agent
-            .spawn_logged(&mut agent.create_command("agent"))
-            .unwrap(),
-    );
+    let node = select_node(&mut testbed);
+    node.process = Some(node.spawn_logged(&mut node.create_command(role)).unwrap());
+    let mut status = node.create_command("status");
     wait_until("the start", || {
-        agent.read_log().matches("agent started").count() == 2
+        node.read_log().matches(&format!("{role} started")).count() == 2
     });
-    let monitor = testbed.connect(0, Service::Monitor).unwrap();
+    // The vehicle may still try the previous process.
+    let monitor = wait_for("a feed", || Ok(testbed.connect(0, Service::Monitor).ok())).unwrap();
     assert_delivery(&monitor.client, &monitor.server);
     freezer.wait().unwrap();
-    let mut status = testbed.agents[0].create_command("status");
     wait_until("the status", || status.output().unwrap().status.success());
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_agent_that_starts_on_a_frozen_state_disk_carries_its_feed() {
+    check_start_on_frozen_disk("agent", |testbed| &mut testbed.agents[0]);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_gateway_that_starts_on_a_frozen_state_disk_carries_its_feed() {
+    check_start_on_frozen_disk("gateway", |testbed| &mut testbed.gateways[0]);
+}
+
+#[test]
+#[ignore = "needs root and a loop device"]
+fn a_connector_that_starts_on_a_frozen_state_disk_carries_its_feed() {
+    check_start_on_frozen_disk("connector", |testbed| &mut testbed.connectors[0]);
 }

@@ -138,6 +138,9 @@ impl UdpSources {
     /// table keep apart if their `partition` differs modulo 4.
     pub fn open(state_directory: &Path, partition: u16) -> Arc<Self> {
         let (claims, claim_receiver) = mpsc::sync_channel(1);
+        let directory = state_directory.to_owned();
+        let disk_result = trenza::run_with_disk_timeout(move || check_for_space(&directory))
+            .unwrap_or_else(|| Err(ErrorKind::TimedOut.into()));
         let sources = Arc::new(Self {
             state_directory: state_directory.to_owned(),
             table_name_prefix: build_name_prefix(),
@@ -148,9 +151,7 @@ impl UdpSources {
             services: Mutex::default(),
             claims,
             save_state: Mutex::new(SaveState {
-                error: check_for_space(state_directory)
-                    .err()
-                    .map(|error| error.to_string()),
+                error: disk_result.err().map(|error| error.to_string()),
                 ..SaveState::default()
             }),
         });

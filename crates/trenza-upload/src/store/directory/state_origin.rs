@@ -16,8 +16,11 @@ const SECRET_NAME: &str = "endpoint-secret";
 
 /// Call it at each start, before the gateway's endpoint exists. The creation of its secret syncs the marker.
 pub fn record_state_origin(state_directory: &Path, has_directory_store: bool) {
-    if !has_directory_store || !state_directory.join(SECRET_NAME).exists() {
+    if !state_directory.join(SECRET_NAME).exists() {
         end_migration(state_directory);
+    } else if !has_directory_store {
+        let directory = state_directory.to_owned();
+        trenza::run_with_disk_timeout(move || end_migration(&directory));
     }
 }
 
