@@ -23,6 +23,7 @@ ENTRIES = [
     create_regression("forwarding.check_realtime_response_before_reset"),
     create_regression("forwarding.check_response_after_client_half_close"),
     create_regression("forwarding.check_realtime_response_after_client_half_close"),
+    create_regression("forwarding.check_dropped_handshake_of_silent_client"),
 ]
 # fmt: on
 

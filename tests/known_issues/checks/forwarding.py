@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import math
+import select
 import socket
 import time
 from pathlib import Path
@@ -382,3 +383,28 @@ def check_pause_during_udp_open(has_trigger):
         testbed.gateways[0].pause_process(1.5)
     time.sleep(9)
     assert "panicked at" not in Path("gateway-0.log").read_text()
+
+
+def check_dropped_handshake_of_silent_client(has_trigger: bool) -> None:
+    """A client that waits for a greeting is reset if its service has missed the handshake, and only then."""
+    service = Service(7000)
+    testbed = Testbed([service])
+    testbed.start_agent()
+    run_shell("sysctl -qw net.ipv4.tcp_syncookies=2")
+    address, listener = ("127.3.0.1", service.port), testbed.listeners[service]
+    accepted_client = socket.create_connection(address)
+    service_socket, _ = listener.accept()
+    if has_trigger:
+        # This is what a full accept queue does.
+        source_port = service_socket.getpeername()[1]
+        drop_packets(
+            f"ip daddr {listener.getsockname()[0]} tcp dport {listener.getsockname()[1]} "
+            f"tcp sport != {source_port} tcp flags == ack"
+        )
+    client = socket.create_connection(address)
+    time.sleep(5)
+    run_shell("nft flush ruleset")
+    is_reset = bool(select.select([client], [], [], 135)[0])
+    assert is_reset == has_trigger, f"is_reset is {is_reset}"
+    service_socket.sendall(b"greeting")
+    assert accepted_client.recv(100) == b"greeting"

@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
+use socket2::{SockRef, TcpKeepalive};
 use trenza_wire::values::ClassName;
 
 use super::silent_host::HostState;
@@ -19,6 +20,8 @@ use crate::relay::tcp::{ProgramSocket, read_tcp_info};
 
 /// A SYN cookie is valid for at most this long, so no later retransmission completes its handshake.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(120);
+/// The least that Linux allows.
+const KEEPALIVE_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONFIRMATION_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A first segment keeps new attempts back only for this long before its next retransmission.
 const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(2);
@@ -76,7 +79,13 @@ async fn wait_for_confirmation(
     if socket.wait_for_first_segment().now_or_never().is_none() {
         slot.set_held(false);
         slot.release_vehicle();
-        socket.wait_for_first_segment().await;
+        tokio::select! {
+            () = socket.wait_for_first_segment() => {}
+            result = probe_unused_socket(socket) => {
+                result?;
+                socket.wait_for_first_segment().await;
+            }
+        }
     }
     let start = Instant::now();
     while !socket.check_confirmation() {
@@ -99,6 +108,21 @@ async fn wait_for_confirmation(
         .await;
     }
     Ok(())
+}
+
+/// A service that speaks first never sees a handshake whose last ACK was dropped. Once no segment can
+/// complete that any more, a keepalive probe draws its reset. Returns when a byte has passed.
+async fn probe_unused_socket(socket: &ProgramSocket) -> io::Result<()> {
+    loop {
+        tokio::time::sleep(CONFIRMATION_TIMEOUT).await;
+        if !socket.is_unused() {
+            return Ok(());
+        }
+        let options = SockRef::from(&socket.stream);
+        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_DELAY))?;
+        let _guard = scopeguard::guard((), |()| drop(options.set_keepalive(false)));
+        tokio::time::sleep(2 * KEEPALIVE_DELAY).await;
+    }
 }
 
 async fn wait_for_silence(service: &Service, origin: &Origin, socket: &ProgramSocket) -> io::Error {
