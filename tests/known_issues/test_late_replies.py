@@ -5,7 +5,7 @@ from entries import create_check, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("late_replies.check_udp_reply_after_an_hour", "the port has passed to another vehicle"),
+    create_check("late_replies.check_udp_reply_after_an_hour", "the port has passed to another vehicle", strict=True),
 ]
 # fmt: on
 

@@ -1,11 +1,12 @@
 """The data that an idle vehicle's two modems carry."""
 
+import signal
 import time
 
 from checks.congestion import FEED, RECORDS, set_link_costs
 from checks.emulator import connect_agents
 from relay import Link
-from testbed import Testbed
+from testbed import Service, Testbed, require_condition
 
 MONTH_S = 30 * 86_400
 
@@ -40,5 +41,26 @@ def check_idle_usage_with_dead_gateway(has_trigger: bool) -> None:
     if has_trigger:
         primary.stop_process()
     time.sleep(35)
+    usage_mb = measure_monthly_usage_mb(modems, 30)
+    assert usage_mb <= 1400, f"the modems carry {usage_mb:.0f} MB a month"
+
+
+def check_idle_usage_with_connection_on_former_gateway(has_trigger: bool) -> None:
+    """Two idle modems carry under 1,400 MB a month while a direct connection stays on a gateway that the vehicle has left."""
+    service = Service(7000, "realtime")
+    testbed, modems = Testbed([service], gateway_count=2), [Link(40), Link(60)]
+    testbed.start_agent(modems)
+    time.sleep(5)
+    preferred = testbed.find_gateway(service)
+    preferred.stop_process(signal.SIGTERM)
+    require_condition(
+        lambda: testbed.find_gateway(service) is not preferred, "failover"
+    )
+    _sockets = testbed.open_connection(service) if has_trigger else None
+    preferred.start_process()
+    require_condition(
+        lambda: testbed.find_gateway(service) is preferred, "return of the vehicle", 1
+    )
+    time.sleep(20)
     usage_mb = measure_monthly_usage_mb(modems, 30)
     assert usage_mb <= 1400, f"the modems carry {usage_mb:.0f} MB a month"

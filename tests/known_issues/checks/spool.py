@@ -65,3 +65,24 @@ def check_late_write_to_large_spool_file(has_trigger):
         return any(path.stat().st_size == length + 4 for path in paths)
 
     assert wait_until(is_saved, 30), "the late write is lost"
+
+
+def check_write_after_spool_retention(has_trigger: bool) -> None:
+    """A write is saved although its `open` has lasted longer than the file's retention."""
+    Testbed([]).start_agent(spool_retention_s=1 if has_trigger else 300)
+    spool = Path("agent-0.spool")
+    (spool / ".video").write_bytes(b"early")
+    # Like an `open` that has resolved its path, this descriptor holds the inode and breaks no lease.
+    descriptor = os.open(spool / ".video", os.O_PATH)
+    (spool / ".video").rename(spool / "video")
+    require_condition(lambda: not (spool / "video").exists(), "receipt")
+    # A fix may keep the file, so the end of this wait is no failure.
+    wait_until(lambda: os.fstat(descriptor).st_nlink == 0, 60 if has_trigger else 2)
+    with open(f"/proc/self/fd/{descriptor}", "ab") as file:
+        file.write(b" and late")
+
+    def is_saved() -> bool:
+        paths = Path("store/agent-0").iterdir()
+        return any(path.read_bytes() == b"early and late" for path in paths)
+
+    assert wait_until(is_saved, 15), "the late write is lost"
