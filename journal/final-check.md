@@ -3,7 +3,7 @@
 ## Problem
 
 The lab checks the promises with its own workload and checker. This check looks only at what programs write to and read from their sockets, through the
-shipped daemons, while links and nodes fail. It shares no code with the lab except the link emulator, and its scripts are not in the repository.
+shipped daemons, while links and nodes fail. It shares no code with the lab except the link emulator, and its scripts are not in the repository. [The recorder](load-recorder.md) now repeats its method.
 
 ## Method
 
