@@ -234,6 +234,7 @@ impl Client {
             EndpointEvent::Closed => {
                 self.on_attempt_closed(core, handle, gateway);
                 self.ping_sibling_connections(core, handle, gateway);
+                self.notify_of_lost_close(core, handle, gateway);
                 core.connections.leave_peer(&mut core.context, handle);
                 if core.context.links.peers.get_members(gateway).is_empty() {
                     self.synchronize_links(core, gateway, None);

@@ -12,7 +12,7 @@ use super::dial::{Purpose, Targets};
 use super::directory::Gateways;
 use super::{Core, Endpoint, GatewayRecord, Role};
 use crate::link::{BASE_MTU, PeerId};
-use crate::{Class, ConnectionHandle, FourTuple, Instant, InterfaceId};
+use crate::{Class, ConnectionError, ConnectionHandle, FourTuple, Instant, InterfaceId};
 
 /// Lets the application's first dials go ahead. It adds to the time until a crash is reported.
 const FIRST_DELAY: Duration = Duration::from_secs(1);
@@ -190,6 +190,23 @@ impl Client {
         let earlier = self.gateways[gateway].notification.take();
         (notification.close_packets).extend(earlier.into_iter().flat_map(|old| old.close_packets));
         self.gateways[gateway].notification = Some(notification);
+    }
+
+    /// A connection that has been closed while its `gateway` is silent, as a replaced standby is, counts as abandoned.
+    pub(super) fn notify_of_lost_close(
+        &mut self,
+        core: &mut Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) {
+        let error = (core.connections.get(handle)).and_then(|each| each.close_reason());
+        let monitor = self.gateways[gateway].monitor.as_ref();
+        if error == Some(&ConnectionError::LocallyClosed)
+            && self.is_gateway_silent(core, gateway)
+            && monitor.is_some_and(|monitor| monitor.is_silent(&core.context.links, gateway))
+        {
+            self.notify_of_abandonment(core, gateway, &[handle]);
+        }
     }
 
     /// Connects once more to each gateway that has a connection.

@@ -109,7 +109,7 @@ impl Client {
                 self.standby.requests.pop_front();
                 connection.pass_to_application(&mut core.context, request);
             }
-            if self.is_standby_silent(core, current.gateway) {
+            if self.is_gateway_silent(core, current.gateway) {
                 self.replace_standby(core, false);
             }
             return Instant::NEVER;
@@ -129,9 +129,9 @@ impl Client {
         Instant::NEVER
     }
 
-    /// Whether `gateway` stays silent beside an answering one, and no reported queue explains that. It is then
+    /// Whether `gateway` stays silent beside an answering one, and no reported queue explains that. A standby is then
     /// replaced without waiting for its verdict, which closes nothing unless another gateway completes a handshake.
-    fn is_standby_silent(&self, core: &Core, gateway: PeerId) -> bool {
+    pub(super) fn is_gateway_silent(&self, core: &Core, gateway: PeerId) -> bool {
         let (now, links) = (core.context.now, &core.context.links);
         links
             .peers

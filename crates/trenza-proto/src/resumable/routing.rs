@@ -137,7 +137,8 @@ impl Router {
                 drop_time: None,
             };
             let target = self.find_target(route).copied();
-            if target.is_none() {
+            // The routes that a stream starts with are as old as its connections.
+            if target.is_none() && self.next_sequence > 0 {
                 self.new_route = Some(route);
             }
             Some(target.unwrap_or(new_target))

@@ -480,3 +480,24 @@ fn rebalancing_does_not_promote_a_standby_that_has_crashed() {
         );
     }
 }
+
+#[test]
+fn standby_that_is_replaced_during_a_partition_is_closed_at_its_gateway_afterwards() {
+    let (mut network, _, standby) = connect_with_standby(3);
+    block_node(&mut network, 1, &[0, 1, SATELLITE], &Direction::BOTH);
+    network.run_until(Duration::from_secs(30), |network| {
+        is_draining(network, standby)
+    });
+    assert_eq!(network.borrow_client(standby.client).close_reason(), None);
+    let now = network.instant();
+    network.client.release_connection(now, standby.client);
+    network.run_for(Duration::from_secs(8));
+    network.blocked_routes.clear();
+    network.run_for(Duration::from_secs(8));
+    assert!(
+        network
+            .borrow_server(standby.server)
+            .close_reason()
+            .is_some()
+    );
+}

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use trenza_proto::Instant;
 use trenza_proto::resumable::{
     Hedging, HopStatus, PipeError, Pipes, ResumableId, RouteId, Routes, SessionId, Stream,
-    StreamKind,
+    StreamError, StreamKind,
 };
 
 const MESSAGE: &[u8] = b"message";
@@ -124,6 +124,32 @@ fn check_schedule(seed: u64) -> u8 {
         );
     }
     reopen_count
+}
+
+#[test]
+fn a_verdict_fails_an_open_stream_whose_last_attachment_is_unanswered() {
+    let (now, mut pipes) = (
+        Instant::ZERO + Duration::from_secs(1),
+        SilentPipes::default(),
+    );
+    let id = ResumableId {
+        session: SessionId([0; 16]),
+        number: 0,
+    };
+    let (kind, prefix) = (StreamKind::Bytes, Bytes::from_static(&[0]));
+    let mut stream = Stream::open(now, id, kind, Hedging::Delayed, prefix, Arc::default());
+    stream.allow_reopening();
+    stream.set_routes(Routes {
+        primary: Some(RouteId(0)),
+        standby: Some(RouteId(1)),
+    });
+    stream.write(now, MESSAGE).unwrap();
+    stream.transmit(now, &mut pipes);
+    pipes.errors.insert(1, Some(PipeError::PeerGone));
+    stream.receive(now, &mut pipes, &mut [0; 64]);
+    assert!(stream.error().is_none() && !stream.needs_session());
+    stream.fail_unreachable(StreamError::PeerGone);
+    assert_eq!(stream.error(), Some(StreamError::PeerGone));
 }
 
 #[test]

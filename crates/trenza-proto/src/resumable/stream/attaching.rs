@@ -82,10 +82,12 @@ impl<P> Stream<P> {
     pub fn fail_unreachable(&mut self, error: StreamError) {
         // Only an application that decides knows whether the sender of a finished stream has left.
         let defers_failure = (self.router.as_ref()).is_some_and(|router| router.defers_failure);
-        if self.send.is_finished() && !defers_failure {
+        let holds_message = self.send.is_finished() && !defers_failure;
+        if holds_message {
             self.strand_message();
         }
-        if self.is_stranded() {
+        // The last attachment's relay may take seconds to refuse it, which only a message waits for.
+        if self.needs_session() || self.is_stranded() && holds_message {
             return;
         }
         match &mut self.router {

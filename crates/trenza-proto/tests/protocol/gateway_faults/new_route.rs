@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use trenza_emulator::Direction;
+use trenza_proto::resumable::Hedging;
 use trenza_proto::{Class, InputQueue, InputSample};
 
 use super::testbed::Testbed;
@@ -113,6 +114,19 @@ fn lost_packets_and_the_loss_of_one_gateway_cause_no_further_handshake() {
     apply_fault(&mut testbed, 0, Fault::Crash);
     testbed.run_for(SECOND);
     assert_eq!(count_handshakes(&mut testbed), previous_count);
+}
+
+#[test]
+fn stream_that_opens_during_an_outage_of_the_links_stays_with_the_primary() {
+    let links = [30, 60].map(|rtt_ms| build_link(10_000, rtt_ms, 0.0));
+    let mut testbed = Testbed::new(Setup::new(links, 3, 1).start(), Class::Standard);
+    testbed.run_for(5 * SECOND);
+    (0..2).for_each(|link| testbed.network().set_black_hole(link, true));
+    testbed.run_for(SECOND);
+    testbed.open_stream(Hedging::Off);
+    testbed.start_flows([200, 0], SECOND);
+    testbed.run_for(milliseconds(100));
+    assert_eq!(testbed.counters.stats().move_count, 0);
 }
 
 #[test]
