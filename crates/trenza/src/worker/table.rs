@@ -19,6 +19,8 @@ const TASK_PREFETCH_LENGTH: usize = 1024;
 const SINK_PREFETCH_LENGTH: usize = 384;
 /// The newest stream IDs that are loaded before a search: 16 cache lines.
 const ID_PREFETCH_COUNT: usize = 128;
+/// A table with less room is not shrunk.
+const MAX_SPARE_CAPACITY: usize = 256;
 
 /// What a future waits for, beside the end of the connection.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -81,6 +83,20 @@ pub(crate) struct StreamEntry {
 }
 
 impl StreamEntry {
+    fn new(handle_count: u8) -> Self {
+        Self {
+            handle_count,
+            reader: None,
+            arrival_time: Instant::NEVER,
+            writer: None,
+            send_end: None,
+            is_watched: false,
+            sink: None,
+            sink_class: Class::default(),
+            waiter_keys: SmallVec::new(),
+        }
+    }
+
     /// The sink is inactive until the next read that waits.
     pub fn set_sink(&mut self, sink: Weak<dyn StreamSink>, class: Class) {
         (self.sink, self.sink_class, self.reader) = (Some(sink), class, None);
@@ -101,8 +117,10 @@ pub(super) fn wake_task(waker: &mut Option<Waker>) {
 pub(crate) struct Entry {
     /// Ascending. They are apart from `streams`, so that each step of a search is not a cache miss.
     stream_ids: SmallVec<[StreamId; 1]>,
-    /// In the order of `stream_ids`.
+    /// In the order of `stream_ids`. Released entries stay until they are the majority, since each removal
+    /// would move all later ones: megabytes between a gateway and a connector.
     streams: SmallVec<[StreamEntry; 1]>,
+    released_count: u32,
     /// A future removes its own element when it ends or is cancelled.
     pub waiters: Slab<(Topic, Option<Waker>)>,
     /// The keys of the waiters whose topic is not a stream's.
@@ -120,12 +138,17 @@ pub(crate) struct Entry {
 
 impl Entry {
     pub fn new(connection: &Connection) -> Self {
+        Self::with_owner(Arc::downgrade(&connection.0))
+    }
+
+    fn with_owner(owner: Weak<Owner>) -> Self {
         Self {
             stream_ids: SmallVec::new(),
             streams: SmallVec::new(),
+            released_count: 0,
             waiters: Slab::with_capacity(1),
             waiter_keys: SmallVec::new(),
-            owner: Arc::downgrade(&connection.0),
+            owner,
             events: None,
             acknowledged_ping_token: 0,
             application_pings: ApplicationPings::default(),
@@ -147,7 +170,7 @@ impl Entry {
 
     /// Follows `prefetch_parts`.
     pub fn prefetch_stream(&self, id: StreamId) {
-        if let Ok(index) = self.find_stream(id) {
+        if let Ok(index) = self.stream_ids.binary_search(&id) {
             prefetch_value(&self.streams[index]);
         }
     }
@@ -173,7 +196,11 @@ impl Entry {
     }
 
     fn find_stream(&self, id: StreamId) -> Result<usize, usize> {
-        self.stream_ids.binary_search(&id)
+        let index = self.stream_ids.binary_search(&id)?;
+        match self.released_count > 0 && self.streams[index].handle_count == 0 {
+            true => Err(index),
+            false => Ok(index),
+        }
     }
 
     pub fn get_held_stream(&mut self, id: StreamId) -> &mut StreamEntry {
@@ -193,29 +220,33 @@ impl Entry {
             Direction::Bidirectional => 2,
             Direction::Unidirectional => 1,
         };
-        let stream = StreamEntry {
-            handle_count,
-            reader: None,
-            arrival_time: Instant::NEVER,
-            writer: None,
-            send_end: None,
-            is_watched: false,
-            sink: None,
-            sink_class: Class::default(),
-            waiter_keys: SmallVec::new(),
-        };
         self.stream_ids.insert(index, id);
-        self.streams.insert(index, stream);
+        self.streams.insert(index, StreamEntry::new(handle_count));
     }
 
     /// Records that the application dropped one half of a stream.
     pub fn release_stream(&mut self, id: StreamId) {
-        if let Ok(index) = self.find_stream(id) {
-            self.streams[index].handle_count -= 1;
-            if self.streams[index].handle_count == 0 {
-                self.stream_ids.remove(index);
-                self.streams.remove(index);
+        let Some(stream) = self.get_stream(id) else {
+            return;
+        };
+        stream.handle_count -= 1;
+        if stream.handle_count == 0 {
+            *stream = StreamEntry::new(0);
+            self.released_count += 1;
+            if 2 * self.released_count as usize > self.streams.len() {
+                self.remove_released_streams();
             }
+        }
+    }
+
+    fn remove_released_streams(&mut self) {
+        let mut is_held = self.streams.iter().map(|stream| stream.handle_count > 0);
+        self.stream_ids.retain(|_| is_held.next() == Some(true));
+        self.streams.retain(|stream| stream.handle_count > 0);
+        self.released_count = 0;
+        if self.streams.capacity() > MAX_SPARE_CAPACITY + 4 * self.streams.len() {
+            self.stream_ids.shrink_to_fit();
+            self.streams.shrink_to_fit();
         }
     }
 
@@ -338,5 +369,30 @@ impl Entry {
             wake_task(&mut stream.reader);
             wake_task(&mut stream.writer);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trenza_proto::Side;
+
+    use super::*;
+
+    #[test]
+    fn releasing_a_stream_moves_no_other_until_most_are_released() {
+        let mut entry = Entry::with_owner(Weak::new());
+        let create_id = |index| StreamId::new(Side::Client, Direction::Unidirectional, index);
+        let ids = Vec::from_iter((0..1000).map(create_id));
+        ids.iter().for_each(|id| entry.add_stream(*id));
+        let (mut move_count, mut last_index) = (0, Ok(999));
+        for (index, id) in ids[..999].iter().enumerate() {
+            entry.release_stream(*id);
+            assert!(entry.get_stream(*id).is_none());
+            assert!(entry.get_stream(ids[index + 1]).is_some());
+            let new_index = entry.find_stream(ids[999]);
+            move_count += usize::from(std::mem::replace(&mut last_index, new_index) != new_index);
+        }
+        assert!(move_count <= 10, "move_count = {move_count}");
+        assert!(entry.streams.capacity() <= MAX_SPARE_CAPACITY + 4);
     }
 }
