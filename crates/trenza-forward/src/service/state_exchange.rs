@@ -119,6 +119,8 @@ pub async fn import_states(
     // The services for which this connector is an alternative, and those for which it knows of one.
     let (mut alternatives, mut replaceable) =
         (notices.alternatives.create_reports(), HashSet::new());
+    // The services whose latest call of `record_probe` had no result. Each call may cost a pass over all.
+    let mut cleared_services = HashSet::new();
     let mut timer = interval(PROBE_INTERVAL);
     let (mut vehicles, mut follow_time) = (HashSet::new(), Instant::now());
     let mut vehicle_changes = notices.watch_vehicles();
@@ -136,6 +138,7 @@ pub async fn import_states(
                 }
                 Message::ProbeResult { service, is_accepting } => {
                     record_probe(&service, is_accepting);
+                    cleared_services.remove(&service);
                     let sources = notices.states.list_diverting_sources(&service);
                     let exists = is_accepting == Some(true) && !sources.contains(&source);
                     alternatives.set_report(Subject::new(&service, None), exists);
@@ -168,7 +171,9 @@ pub async fn import_states(
                     control.send_message(&Message::Alternative { service: service.clone(), exists }).await?;
                 }
                 if sources.is_empty() {
-                    record_probe(service, None);
+                    if cleared_services.insert(service.clone()) {
+                        record_probe(service, None);
+                    }
                 } else if !std::mem::replace(is_pending, true) {
                     control.send_message(&Message::Probe { service: service.clone() }).await?;
                 }

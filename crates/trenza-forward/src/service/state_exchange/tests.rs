@@ -61,6 +61,8 @@ async fn a_gateway_gets_the_states_and_notices_of_only_its_vehicles() {
         let subject = Subject::new("monitor", Some(name));
         gateway.states.get_state(&subject, None).is_some()
     };
+    let call_count = std::cell::Cell::new(0);
+    let record_probe = |_: &str, _| call_count.set(call_count.get() + 1);
     let check = async {
         let subscribe = |name: &String| gateway.subscribe_connection(name, &connection);
         let mut subscriptions = Vec::from_iter(names[1..].iter().map(subscribe));
@@ -81,10 +83,14 @@ async fn a_gateway_gets_the_states_and_notices_of_only_its_vehicles() {
         assert_eq!(notice.vehicle, names[1]);
         publisher.set_state(&Subject::new("monitor", Some(&names[1])), None);
         wait_until(|| !has_state(&names[1])).await;
+        // A service that diverts no connection has its result cleared once.
+        wait_until(|| call_count.get() > 0).await;
+        sleep(3 * PROBE_INTERVAL).await;
+        assert_eq!(call_count.get(), 1);
     };
     tokio::select! {
         Err(error) = export => panic!("{error:#}"),
-        Err(error) = import_states(&gateway, &connection, source, |_, _| ()) => panic!("{error:#}"),
+        Err(error) = import_states(&gateway, &connection, source, record_probe) => panic!("{error:#}"),
         () = check => {}
     }
 }
