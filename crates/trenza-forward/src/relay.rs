@@ -19,6 +19,7 @@ use trenza_wire::status::Traffic;
 pub struct TrafficCounters {
     opened_count: AtomicU64,
     closed_count: AtomicU64,
+    blocked_count: AtomicU64,
     failed_count: AtomicU64,
     sent_bytes: AtomicU64,
     received_bytes: AtomicU64,
@@ -45,6 +46,14 @@ impl Drop for StreamRecord<'_> {
     }
 }
 
+struct BlockedRecord<'a>(&'a TrafficCounters);
+
+impl Drop for BlockedRecord<'_> {
+    fn drop(&mut self) {
+        self.0.blocked_count.fetch_sub(1, Relaxed);
+    }
+}
+
 impl TrafficCounters {
     pub fn start_record(&self) -> StreamRecord<'_> {
         self.record_open();
@@ -52,6 +61,12 @@ impl TrafficCounters {
             counters: self,
             has_failed: true,
         }
+    }
+
+    /// Counts one connection as blocked until the result is dropped.
+    fn record_blocked_write(&self) -> BlockedRecord<'_> {
+        add_to_counter(&self.blocked_count, 1);
+        BlockedRecord(self)
     }
 
     pub fn record_sent_bytes(&self, length: usize) {
@@ -83,6 +98,7 @@ impl TrafficCounters {
         let opened_count = self.opened_count.load(Relaxed);
         Traffic {
             active_count: opened_count.saturating_sub(self.closed_count.load(Relaxed)),
+            blocked_count: self.blocked_count.load(Relaxed),
             opened_count,
             failed_count: self.failed_count.load(Relaxed),
             sent_bytes: self.sent_bytes.load(Relaxed),

@@ -380,6 +380,9 @@ pub struct ServiceCondition {
 #[derive(Debug, Default, Deserialize, Serialize)]
 pub struct Traffic {
     pub active_count: u64,
+    /// TCP connections whose bytes wait in this process, since their program's socket takes none.
+    #[serde(default)]
+    pub blocked_count: u64,
     pub opened_count: u64,
     pub failed_count: u64,
     pub sent_bytes: u64,
@@ -426,6 +429,9 @@ pub struct TransportStatus {
     pub connection_count: usize,
     pub handshake_count: u64,
     pub refusal_count: u64,
+    /// Handshakes beyond `retry_threshold`, whose client had to prove its address.
+    #[serde(default)]
+    pub retry_count: u64,
     pub overload_packet_count: u64,
     /// Rises while a limit on buffered bytes throttles a connection.
     #[serde(default)]
@@ -444,6 +450,7 @@ impl From<EndpointStats> for TransportStatus {
             connection_count: stats.connection_count,
             handshake_count: stats.handshakes,
             refusal_count: stats.refusals,
+            retry_count: stats.retries,
             overload_packet_count: stats.overload_packets,
             throttled_packet_count: stats.throttled_packets,
             internal_error_count: stats.internal_errors,

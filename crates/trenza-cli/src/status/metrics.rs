@@ -28,6 +28,7 @@ const TRANSPORT: &[Definition<TransportStatus>] = &[
     ("connections", Gauge, "QUIC connections", |t| t.connection_count as f64),
     ("handshakes", Counter, "Completed handshakes", |t| t.handshake_count as f64),
     ("refusals", Counter, "Connections refused at a limit or when draining", |t| t.refusal_count as f64),
+    ("retries", Counter, "Handshakes beyond retry_threshold", |t| t.retry_count as f64),
     ("overload_packets", Counter, "Packets that a gateway sent while it was overloaded", |t| t.overload_packet_count as f64),
     ("throttled_packets", Counter, "Packets that arrived on connections that a limit on buffered bytes throttles", |t| t.throttled_packet_count as f64),
     ("internal_errors", Counter, "Internal errors that closed one connection", |t| t.internal_error_count as f64),
@@ -69,6 +70,7 @@ const UPLOADS: &[Definition<UploadStatus>] = &[
 #[rustfmt::skip]
 const TRAFFIC: &[Definition<Traffic>] = &[
     ("service_active", Gauge, "Open TCP connections or UDP streams", |t| t.active_count as f64),
+    ("service_blocked", Gauge, "TCP connections whose bytes wait for their reader", |t| t.blocked_count as f64),
     ("service_opened", Counter, "TCP connections or UDP streams", |t| t.opened_count as f64),
     ("service_failed", Counter, "Those that ended with an error", |t| t.failed_count as f64),
     ("service_sent_bytes", Counter, "Payload sent into the tunnel", |t| t.sent_bytes as f64),

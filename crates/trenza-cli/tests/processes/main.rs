@@ -11,6 +11,7 @@ mod gateway_choice;
 mod identity;
 mod interfaces;
 mod isolation;
+mod limits;
 mod link_costs;
 mod link_faults;
 mod manual;

@@ -508,6 +508,7 @@ async fn write_remainder(
     receive: &impl ByteReceiver,
     guard: &DeliveryGuard,
 ) -> Result<()> {
+    let _record = socket.counters.record_blocked_write();
     let write = async {
         while socket.inspect(|each| !each.unwritten_bytes.is_empty()) {
             socket.stream.wait_for_space().await?;

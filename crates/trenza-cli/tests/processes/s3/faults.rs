@@ -228,6 +228,8 @@ fn a_store_that_takes_no_part_bounds_what_the_gateway_receives() {
     const RUNNING_COUNT: usize = 3 + 4;
     /// Each of them has 2.5 MiB, and the node 64 extra parts.
     const MAX_BYTES: usize = RUNNING_COUNT * 5 * MIB / 2 + 64 * MIB;
+    /// Grown windows up to 1.5 times `max_buffered_bytes`, and the allocators' huge pages.
+    const MARGIN_BYTES: usize = 24 * MIB + 40 * MIB;
     let mut testbed = create_clean_testbed(1, 3, 200);
     let limits = toml::toml! { limits = { max_buffered_bytes = (16 * MIB as i64) } };
     testbed.gateways[0].merge_config(limits).unwrap();
@@ -240,20 +242,17 @@ fn a_store_that_takes_no_part_bounds_what_the_gateway_receives() {
             }
         });
     (testbed.agents[1..].iter_mut()).for_each(|agent| agent.start().unwrap());
+    let gateway = &testbed.gateways[0];
+    let read_memory = || crate::resources::read_status_kib(gateway, "RssAnon:") as usize * 1024;
+    let initial_memory = read_memory();
     let start_upload =
         |index: usize| Upload::start(&testbed, index % 3, &index.to_string(), 20 * MIB).unwrap();
     let _uploads: Vec<_> = (0..UPLOAD_COUNT).map(start_upload).collect();
-    let gateway = &testbed.gateways[0];
     wait_for_status(gateway, "/uploads/active_count", UPLOAD_COUNT);
     wait_until("the extra parts", || get_received_bytes(gateway) > 64 * MIB);
     std::thread::sleep(Duration::from_secs(3));
-    // Packets have headers, and grown windows may hold 1.25 times `max_buffered_bytes`.
-    let received_bytes = get_received_bytes(gateway);
-    println!("received_bytes = {received_bytes}");
-    assert!(
-        received_bytes < MAX_BYTES + 24 * MIB,
-        "{received_bytes} bytes"
-    );
+    let growth = read_memory() - initial_memory;
+    assert!(growth < MAX_BYTES + MARGIN_BYTES, "{growth} bytes");
     wait_for_status(
         gateway,
         "/uploads/waiting_count",
