@@ -5,15 +5,16 @@
 **Cause.** Only a vehicle's uploads had a limit. Each of its three large files held a part that was being written, up to 2.25 MiB of chunks that had been extended to whole parts, and a window of 512 KiB.
 Those windows alone exceed `max_buffered_bytes` at 700 vehicles.
 
-**Fix.** Each connection may always run one large and one small file. Further files of each kind share a quarter of `max_buffered_bytes` (`admission.rs`). A large file waits before its first report, so its sender has sent nothing yet,
+**Fix.** Each connection may always run one large file. Further ones share 256 slots by default (`admission.rs`). A large file waits before its first report, so its sender has sent nothing yet,
 and frees its permit once the store has its last byte. Chunks for S3 are no longer extended, since it collects whole parts anyway.
 
 | Rejected | Why |
 | --- | --- |
 | Waiting only while the store is behind | A fleet that returns from an outage starts all files before any write shows that |
+| Letting small files wait too | Tried, and an independent check of the change, by a model, showed that a gateway then saved nothing. They have no first report, so they stayed in the transport and reached `max_buffered_bytes`, and their refused packets starved the admitted files. They keep their bound of 8 MiB for a vehicle |
 | Interrupting running uploads | Their unsaved parts are sent again on metered links |
 | One budget without a slot for each connection | Vehicles without coverage would hold it for 7.5 minutes |
 
 **Cost.** With over 256 further large files on a gateway, a vehicle sends one at a time, also to a fast store. Its link stays busy, but a short file can wait behind a long one until any of the 256 ends.
 
-**Tests.** `a_store_that_takes_no_part_bounds_what_the_gateway_receives` and `a_connections_first_file_of_each_kind_passes_a_full_budget`.
+**Tests.** `a_store_that_takes_no_part_bounds_what_the_gateway_receives`, `limits::concurrent_uploads` and `a_connections_first_file_needs_no_shared_slot`.

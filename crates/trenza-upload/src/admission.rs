@@ -1,8 +1,8 @@
-//! Bounds the uploads that a node receives at once, and so its memory behind a slow store.
+//! Bounds the files of several parts that a node receives at once, and so its memory behind a slow store.
 //!
-//! Invariant: each connection may always run one large and one small file, so no vehicle waits for
-//! another. Its further files share a budget of the node. A large file that waits takes no memory,
-//! since its sender awaits the first report. A small one stays in the transport's buffers.
+//! Invariant: each connection may always run one such file, so no vehicle waits for another. Its further
+//! files share the node's slots. One that waits takes no memory, since its sender awaits the first
+//! report. A smaller file must never wait here: its content would fill the transport's buffers.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,37 +10,29 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::Manifest;
-use crate::block::BLOCK_LENGTH;
-
-/// The further files of each kind may cost this fraction of the node's limit on buffered bytes.
-const LIMIT_DIVISOR: u64 = 4;
-
-/// A connection's ID, and whether its files have several parts.
-type SlotKey = (u64, bool);
+/// The node has one shared slot for each multiple of this in its limit on buffered bytes.
+const BYTES_PER_SLOT: u64 = 4 << 20;
 
 pub struct UploadAdmission {
-    /// In blocks, for files of one part and of several.
-    budgets: [Arc<Semaphore>; 2],
-    /// Each has its number of running and waiting uploads.
-    own_slots: Mutex<HashMap<SlotKey, (Arc<Semaphore>, usize)>>,
+    shared_slots: Arc<Semaphore>,
+    /// By connection ID, each with its number of running and waiting uploads.
+    own_slots: Mutex<HashMap<u64, (Arc<Semaphore>, usize)>>,
     waiting_count: AtomicU64,
 }
 
 /// One upload's right to buffer content.
 pub struct UploadPermit<'a> {
     admission: &'a UploadAdmission,
-    key: SlotKey,
+    connection_id: u64,
     /// `None` while it waits.
     permit: Option<OwnedSemaphorePermit>,
 }
 
 impl UploadAdmission {
     pub fn new(max_buffered_bytes: u64) -> Self {
-        let block_count = max_buffered_bytes / LIMIT_DIVISOR / BLOCK_LENGTH as u64;
-        let block_count = block_count.min(u64::from(u32::MAX >> 4)) as usize;
+        let slot_count = (max_buffered_bytes / BYTES_PER_SLOT).min(u16::MAX.into());
         Self {
-            budgets: [(); 2].map(|()| Arc::new(Semaphore::new(block_count))),
+            shared_slots: Arc::new(Semaphore::new(slot_count as usize)),
             own_slots: Mutex::default(),
             waiting_count: AtomicU64::default(),
         }
@@ -51,30 +43,24 @@ impl UploadAdmission {
     }
 
     /// Waits in order of arrival. Cancel-safe.
-    pub async fn admit_upload(&self, connection_id: u64, manifest: &Manifest) -> UploadPermit<'_> {
-        let key = (connection_id, manifest.has_several_parts());
+    pub async fn admit_upload(&self, connection_id: u64) -> UploadPermit<'_> {
         let own_slot = {
             let mut slots = self.own_slots.lock().unwrap();
             let (slot, count) =
-                (slots.entry(key)).or_insert_with(|| (Arc::new(Semaphore::new(1)), 0));
+                (slots.entry(connection_id)).or_insert_with(|| (Arc::new(Semaphore::new(1)), 0));
             *count += 1;
             Arc::clone(slot)
         };
         self.waiting_count.fetch_add(1, Relaxed);
         let mut permit = UploadPermit {
             admission: self,
-            key,
+            connection_id,
             permit: None,
         };
-        let cost = manifest
-            .size
-            .clamp(1, crate::PART_LENGTH)
-            .div_ceil(BLOCK_LENGTH as u64);
-        let budget = Arc::clone(&self.budgets[usize::from(key.1)]);
         let result = tokio::select! {
             biased;
             result = own_slot.acquire_owned() => result,
-            result = budget.acquire_many_owned(cost as u32) => result,
+            result = Arc::clone(&self.shared_slots).acquire_owned() => result,
         };
         permit.permit = Some(result.expect("the semaphores are never closed"));
         self.waiting_count.fetch_sub(1, Relaxed);
@@ -88,9 +74,9 @@ impl Drop for UploadPermit<'_> {
             self.admission.waiting_count.fetch_sub(1, Relaxed);
         }
         let mut slots = self.admission.own_slots.lock().unwrap();
-        match slots.get_mut(&self.key) {
+        match slots.get_mut(&self.connection_id) {
             Some((_, count @ 2..)) => *count -= 1,
-            _ => drop(slots.remove(&self.key)),
+            _ => drop(slots.remove(&self.connection_id)),
         }
     }
 }
@@ -100,29 +86,16 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
-    use crate::PART_LENGTH;
 
     #[test]
-    fn a_connections_first_file_of_each_kind_passes_a_full_budget() {
-        let admission = UploadAdmission::new(LIMIT_DIVISOR * PART_LENGTH);
-        let [small, large] = [PART_LENGTH, 2 * PART_LENGTH].map(|size| Manifest {
-            name: "file".into(),
-            size,
-            sha256: [0; 32],
-        });
-        let mut permits = Vec::new();
-        for manifest in [&large, &small] {
-            for (connection_id, expected) in
-                [(1, true), (1, true), (1, false), (2, true), (2, false)]
-            {
-                let permit = admission
-                    .admit_upload(connection_id, manifest)
-                    .now_or_never();
-                assert_eq!(permit.is_some(), expected);
-                permits.extend(permit);
-            }
+    fn a_connections_first_file_needs_no_shared_slot() {
+        let (admission, mut permits) = (UploadAdmission::new(BYTES_PER_SLOT), Vec::new());
+        for (connection_id, expected) in [(1, true), (1, true), (1, false), (2, true), (2, false)] {
+            let permit = admission.admit_upload(connection_id).now_or_never();
+            assert_eq!(permit.is_some(), expected);
+            permits.extend(permit);
         }
-        let mut waiting = Box::pin(admission.admit_upload(2, &large));
+        let mut waiting = Box::pin(admission.admit_upload(2));
         assert!(waiting.as_mut().now_or_never().is_none());
         assert_eq!(admission.count_waiting_uploads(), 1);
         permits.remove(1);

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures_util::future::OptionFuture;
 use tokio::io::AsyncWrite;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -155,9 +156,11 @@ impl UploadReceiver {
         // An attempt that waited during a pause takes no slot until its vehicle has answered.
         let pause_guard = stream.receive.connection().create_pause_guard();
         let connection_id = stream.receive.connection().id();
+        let admission =
+            (manifest.has_several_parts()).then(|| self.admission.admit_upload(connection_id));
         let permit = tokio::select! {
             biased;
-            permit = self.admission.admit_upload(connection_id, manifest) => permit,
+            permit = OptionFuture::from(admission) => permit,
             error = stream.receive.failed() => return Err(SaveError::Interrupted(error.into())),
         };
         confirm_vehicle(&pause_guard)
@@ -228,7 +231,6 @@ impl UploadReceiver {
             while (permit_progress.wait_for_report().await)
                 .is_ok_and(|saved_bytes| saved_bytes < manifest.size)
             {}
-            // A small file has no reports, and their channel closes only with its attempt.
         });
         tokio::join!(
             run_attempt,

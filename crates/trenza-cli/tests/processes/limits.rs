@@ -121,7 +121,7 @@ define_cases! {
     sources_of_a_udp_forward: Case::new(send_from_many_sources, Counter(AGENT, "/forwards/4/dropped_datagram_count"));
     unacknowledged_datagrams: Case::new(send_datagrams_without_coverage, Counter(AGENT, "/forwards/4/dropped_datagram_count"));
     concurrent_uploads: Case::new(send_files, Gauge(GATEWAY, "/uploads/waiting_count", 0))
-        .with_limits(toml! { max_buffered_bytes = 8_000_000 });
+        .with_limits(toml! { max_buffered_bytes = 4_194_304 });
 }
 
 fn run_case(case: Case) {

@@ -285,14 +285,18 @@ pub fn send_datagrams_without_coverage(testbed: &mut Testbed) -> Load {
     })
 }
 
-/// Eight large and eight small files on the emulated links.
+/// Six large files and 24 small ones on the emulated links. The small ones exceed `max_buffered_bytes`.
 pub fn send_files(testbed: &mut Testbed) -> Load {
     remove_coverage(testbed, |_| {})(testbed);
     let start_upload = |index: usize| {
-        let size = [3 * MIB, MIB][index % 2];
+        let size = if index.is_multiple_of(5) {
+            3 * MIB
+        } else {
+            MIB / 2
+        };
         Upload::start(testbed, CAUSE, &index.to_string(), size).unwrap()
     };
-    let uploads = Vec::from_iter((0..16).map(start_upload));
+    let uploads = Vec::from_iter((0..30).map(start_upload));
     Box::new(|_| {
         uploads
             .into_iter()
