@@ -1,6 +1,7 @@
 //! The programs' memory allocator.
 
 mod block_cache;
+mod huge_pages;
 mod release;
 
 use std::alloc::{GlobalAlloc, Layout, System};
