@@ -19,4 +19,4 @@ only one, a new feed waited for the whole 30 s, although the gateway still carri
 The last. The wrong guess was that a final phase of 2 s covers everything in transit. A stream through a connector is repeated after the
 restart, so it needs no condition. A direct one ends with its gateway, so only a client that can still see the reset may use it.
 
-A vehicle that boots during the drain has no connection, and still waits.
+A vehicle that boots during the drain has no connection, and needed [a further change](vehicle-started-in-a-drain.md).

@@ -50,6 +50,19 @@ fn the_only_gateway_serves_new_resumable_connections_until_its_last_one_ends() {
 }
 
 #[test]
+fn a_vehicle_that_starts_during_the_drain_gets_its_feed_through() {
+    for connector_count in [0, 1] {
+        let (mut testbed, old) = start_drain(connector_count);
+        testbed.agents[1].kill();
+        testbed.agents[1].start().unwrap();
+        let new = testbed.connect(1, Service::Monitor).unwrap();
+        assert_delivery(&new.client, &new.server);
+        drop((old, new));
+        assert_complete_drain(&mut testbed.gateways[0]);
+    }
+}
+
+#[test]
 fn a_complete_message_for_a_direct_service_waits_for_the_restart() {
     let (mut testbed, old) = start_drain(0);
     (testbed.dial(0, Service::Monitor).unwrap())

@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::Core;
-use super::handshake_queue::{Datagrams, is_realtime_id};
+use super::handshake_queue::{Datagrams, is_last_resort_id, is_realtime_id};
 use super::receive::{Input, Origin, Outcome};
 use super::server::Server;
 use crate::connection::Connection;
@@ -97,8 +97,15 @@ impl Server {
             self.config.limits,
             self.handshake_count.total() as usize + self.waiting.datagram_count(),
         );
-        let is_validated = match key.check_token(time, token, route.remote, destination) {
-            _ if self.drain.is_some() => {
+        let token_status = key.check_token(time, token, route.remote, destination);
+        let is_last_resort = is_last_resort_id(match &token_status {
+            TokenStatus::Retry {
+                original_destination,
+            } => original_destination,
+            _ => destination,
+        });
+        let is_validated = match token_status {
+            _ if self.drain.is_some() && !is_last_resort => {
                 return Err(refuse(
                     core,
                     route,

@@ -14,6 +14,8 @@ use crate::{Class, FourTuple, Instant};
 /// The length of the client's first destination ID tells the server the class, before any decryption.
 const INITIAL_ID_LENGTH: usize = 16;
 const REALTIME_ID_LENGTH: usize = 17;
+/// Ends the `realtime` ID of a client that has found no gateway since its start. A draining one accepts it.
+pub(super) const LAST_RESORT_SUFFIX: [u8; 4] = *b"last";
 /// Any client can claim to be `realtime`, so the others get one start after this many.
 const MAX_REALTIME_RUN: u32 = 7;
 /// Enough for a usual ClientHello. The client sends the rest of a longer one again.
@@ -32,6 +34,10 @@ pub(super) fn get_initial_id_length(class: Class) -> usize {
 
 pub(super) fn is_realtime_id(original_destination: &ConnectionId) -> bool {
     original_destination.len() == REALTIME_ID_LENGTH
+}
+
+pub(super) fn is_last_resort_id(original_destination: &ConnectionId) -> bool {
+    is_realtime_id(original_destination) && original_destination.ends_with(&LAST_RESORT_SUFFIX)
 }
 
 type Key = (ConnectionId, SocketAddr);

@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub(super) struct Pool {
     detour_lock: tokio::sync::Mutex<()>,
     /// The ID of the latest connection with a control stream, and whether its gateway takes new streams.
     serving: watch::Sender<(u64, bool)>,
+    /// Whether `serving` has had any report.
+    has_report: AtomicBool,
     /// The ID of the latest draining connection that was offered again.
     offered_id: Mutex<Option<u64>>,
     dial_failures: Notify,
@@ -61,6 +64,7 @@ impl Pool {
             detours: Mutex::default(),
             detour_lock: tokio::sync::Mutex::default(),
             serving: watch::Sender::default(),
+            has_report: AtomicBool::new(false),
             offered_id: Mutex::default(),
             dial_failures: Notify::new(),
             last_error: Mutex::default(),
@@ -95,6 +99,7 @@ impl Pool {
             .borrow()
             .as_ref()
             .map(|each| each.connection.id());
+        self.has_report.store(true, Relaxed);
         self.serving.send_modify(|latest| {
             if id == latest.0 || Some(id) == primary {
                 *latest = (id, is_serving);
@@ -188,6 +193,7 @@ impl Pool {
         let mut backoff = Backoff::new(MAX_REDIAL_DELAY);
         let (mut previous, mut was_short) = (None, false);
         loop {
+            let is_first = previous.is_none();
             let connect = async {
                 if was_short {
                     backoff.sleep().await;
@@ -212,6 +218,12 @@ impl Pool {
             (previous, was_short) = (Some(lease), start.elapsed() < MAX_REDIAL_DELAY);
             if !was_short {
                 backoff.reset();
+            } else if is_first
+                && self.get_class() == Class::Realtime
+                && !self.has_report.load(Relaxed)
+            {
+                // A draining gateway may have accepted it as the last resort, and has had no time to report.
+                self.serving.send_replace((connection.id(), true));
             }
         }
     }

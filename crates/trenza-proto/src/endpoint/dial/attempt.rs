@@ -10,7 +10,7 @@ use crate::connection::Connection;
 use crate::connection_id::LocalId;
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
-use crate::endpoint::handshake_queue::get_initial_id_length;
+use crate::endpoint::handshake_queue::{LAST_RESORT_SUFFIX, get_initial_id_length};
 use crate::handshake::{Handshake, HandshakeIds};
 use crate::link::PeerId;
 use crate::tls::TlsSession;
@@ -84,9 +84,15 @@ impl Client {
         let handle = core.connections.create_handle(context).ok_or(
             ErrorCode::INTERNAL_ERROR.with_reason("the endpoint has too many connections"),
         )?;
-        let random: Vec<u8> = (0..get_initial_id_length(class))
+        let mut random: Vec<u8> = (0..get_initial_id_length(class))
             .map(|_| context.rng.random())
             .collect();
+        if (class, purpose) == (Class::Realtime, Purpose::Application)
+            && self.dials.refusals.is_last_resort(route.remote)
+            && let Some(suffix) = random.last_chunk_mut()
+        {
+            *suffix = LAST_RESORT_SUFFIX;
+        }
         let remote = ConnectionId::new(&random).unwrap_or(ConnectionId::EMPTY);
         let local = context.codec.encode(LocalId {
             handle,
