@@ -1,6 +1,14 @@
-# Three leads that have no fix
+# Leads that have no fix
 
 They came from [independent checks](checks-of-the-first-fixes-of-0-6.md), by models.
+
+## An IPv6 route without its device
+
+It is real. With `::/0` in `routes`, `ip route add default via 2001:db8::1` gets the tunnel's device, or fails while the agent is stopped. Linux resolves the next hop through the rules, and the uplink's network must lead into the tunnel there.
+That lookup differs from a packet's only in having neither a source nor an input interface. Telling it apart would take three jumps and a further priority before the rules that keep packets encrypted, and was not built.
+With `dev`, the route is right. The expected failure is `known_issue_an_ipv6_route_without_a_device_gets_the_uplink_of_its_next_hop`.
+
+A related lead did not reproduce: with the agent stopped and `rp_filter` at 1 or 2, unicast DHCP replies from an address in `routes` arrived.
 
 ## Repeated `ip rule add` without a priority
 

@@ -24,7 +24,7 @@ Five bugs had that one cause. The tunnel lost a segment, and left the repair to 
 A stream keeps each flow's last unconfirmed segment, and for a `realtime` flow all of them, up to 64 KiB. Copies without a stream wait at either end. None is sent after 120 s, TCP's maximum segment lifetime.
 
 The first version sent a copy unchanged, and 2 to 5 of 80 requests still stalled. A capture showed why: the sender had meanwhile repeated an earlier segment, so the receiver dropped the copy for its older timestamp (RFC 7323 section 5.3).
-A copy now has the timestamp of its flow's latest packet.
+A copy now has the timestamp of its flow's latest packet. That would let it pass for data of a later connection on the same ports, so a SYN discards the copies, as a RST does.
 
 With all of a feed's segments repeated, the longest wait in `site_faults.toml` was 0.46 and 0.63 of the bound, against 0.72 and 0.73, in two simultaneous runs each on four cores.
 
@@ -33,6 +33,6 @@ With all of a feed's segments repeated, the longest wait in `site_faults.toml` w
 A stream holds up to 64 KiB more, an absent vehicle 32 KiB at a connector, or 256 KiB after the loss of its streams, and an agent 512 KiB. A segmented packet now has its last segment copied.
 A copy that meets another outage waits for up to 100 s more in its new stream. A connector sends an absent vehicle up to 32 KiB at its return.
 
-**Not fixed:** a crashed agent loses its own copies, and a stopped one gets no packet. A sender on the vehicle then waits for its timeout. `tunnel_uplink_feed_after_agent_restart` is expected to fail.
+**Not fixed:** an agent or a connector that ends loses its own copies, and gets no packet while it is stopped. A sender on its side then waits for its timeout. `tunnel_uplink_feed_after_agent_restart` is expected to fail.
 
 **Test.** `losses.rs` of `trenza-tunnel`, and `tunnel_feeds_after_agent_restart`.

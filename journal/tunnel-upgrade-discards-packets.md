@@ -9,6 +9,8 @@
 **Fix.** The next program inherits the streams, all queues of the device, and the hub's state: each flow's stream, the held packets, the RTT, the stalled classes, and the certificates that are not saved yet. It reads the device only once it has the streams.
 They take packets at once, but their tasks still start on the worker of their first attachment. Draining the old queues into new ones was not built, since it would reorder packets and lose those that arrive before the close.
 
+With several connectors, a pause can also make vehicles [change](tunnel-change-of-connector.md) theirs.
+
 **Cost.** The tunnel's backlogs now count towards the 256 MiB above which an upgrade is refused. A connector with fewer `workers` keeps its former number of queues until a restart. Fragments of a datagram that the pause splits are lost.
 Release 0.5 passes none of this state, so the upgrade from it still resets the streams.
 

@@ -9,6 +9,7 @@ from entries import create_check, create_regression, run_entry
 ENTRIES = [
     create_check("tunnel.check_tunnel_uplink_feed_after_agent_restart", "the sender has backed off, and the new agent has none of its segments"),
     create_regression("tunnel.check_tunnel_feed_after_upgrade_in_outage"),
+    create_regression("tunnel.check_tunnel_datagram_age_after_upgrade_in_outage"),
     create_regression("tunnel.check_tunnel_segment_after_long_outage"),
     create_regression("tunnel.check_tunnel_datagrams_at_upgrade"),
     create_regression("tunnel.check_tunnel_flows_at_upgrades_that_change_workers"),

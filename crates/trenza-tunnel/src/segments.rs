@@ -86,9 +86,9 @@ impl Segments {
         (state, end_offset): (SegmentState, u64),
         (retention, max_bytes): (Retention, usize),
     ) {
-        let Some(tcp) = packet.headers.get_tcp() else {
+        if packet.headers.get_tcp().is_none() {
             return;
-        };
+        }
         let (flow, (start, count)) = (packet.get_flow(Direction::Uplink), packet.get_sequence());
         let is_repeated = |old: &Segment| {
             old.flow == flow && old.sequence.1 > 0 && old.sequence.0.wrapping_sub(start) < count
@@ -111,7 +111,7 @@ impl Segments {
                 _ if old.sequence.1 == 0 && !old.is_reset => true,
                 _ => count > 0 && retention == Retention::Last && !is_dropped || old.is_reset,
             };
-            !(tcp.is_reset || is_replaced || is_repeated(old))
+            !(ends_connection(packet) || is_replaced || is_repeated(old))
         });
         let mut copy = match packet.count_segments() {
             1 => packet.to_owned(),
@@ -134,9 +134,9 @@ impl Segments {
         self.insert_packet(now, packet, (SegmentState::Held, 0), (retention, max_bytes));
     }
 
-    /// Forgets the copies of the flow that `packet` resets.
-    pub fn record_reset(&mut self, packet: &Packet) {
-        if packet.headers.get_tcp().is_some_and(|tcp| tcp.is_reset) {
+    /// Forgets the copies of the connection that `packet` resets or replaces.
+    pub fn remove_ended(&mut self, packet: &Packet) {
+        if ends_connection(packet) {
             let flow = packet.get_flow(Direction::Uplink);
             self.retain_segments(|segment| segment.flow != flow);
         }
@@ -260,6 +260,11 @@ impl Segments {
             self.segments.shrink_to(4);
         }
     }
+}
+
+/// A copy with the timestamp of a later connection on the same ports could be taken for that one's data.
+fn ends_connection(packet: &Packet) -> bool {
+    (packet.headers.get_tcp()).is_some_and(|tcp| tcp.is_reset || tcp.is_syn)
 }
 
 fn is_too_old(now: Instant, packet: &OwnedPacket) -> bool {

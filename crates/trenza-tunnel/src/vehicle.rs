@@ -124,6 +124,12 @@ impl<O: StreamOpener> Vehicle<O> {
         self.flows.uplink.set_rtt(rtt);
     }
 
+    /// Sets the RTT of the slowest link that a probe may take, from which the timeouts for a hub follow. Until the
+    /// first call, that of [`set_rtt`](Self::set_rtt) applies.
+    pub fn set_probe_rtt(&mut self, rtt: Duration) {
+        self.flows.uplink.probe_rtt = Some(rtt);
+    }
+
     /// Sets the classes that no working link carries. The tunnel's own messages use another, and after 15 s their
     /// new connections are refused.
     pub fn set_stalled_classes(&mut self, now: Instant, classes: &[Class]) {

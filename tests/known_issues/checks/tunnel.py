@@ -21,7 +21,7 @@ from checks.tunnel_testbed import (
     open_tunnel_connection,
     require_tunnel_connection,
 )
-from flows import Flow, assert_delivery, start_thread, wait_until
+from flows import DatagramFlow, Flow, assert_delivery, start_thread, wait_until
 from relay import Link
 from testbed import (
     CONNECTOR_PORT,
@@ -76,6 +76,24 @@ def check_tunnel_feed_after_upgrade_in_outage(has_trigger: bool) -> None:
     time.sleep(14)
     link.is_blocked = False
     assert_delivery(feeds, link.compute_bound(), 15)
+
+
+def check_tunnel_datagram_age_after_upgrade_in_outage(has_trigger: bool) -> None:
+    """Datagrams that wait in a gateway expire after 10 s, also if their connector is upgraded meanwhile."""
+    link = Link(30)
+    testbed, agent = start_vehicle(link)
+    require_tunnel_connection(agent)
+    flow = DatagramFlow(*reversed(create_udp_pair(agent, REALTIME_PORT)), 0.1, 100)
+    time.sleep(3)
+    link.is_blocked = True
+    time.sleep(2)
+    if has_trigger:
+        testbed.connectors[0].process.send_signal(signal.SIGUSR2)
+    time.sleep(14)
+    earlier_count, link.is_blocked = len(flow.ages_s), False
+    require_condition(lambda: len(flow.ages_s) > earlier_count, "datagram")
+    time.sleep(2)
+    assert max(flow.ages_s) < 11, f"a datagram was {max(flow.ages_s):.1f} s old"
 
 
 def check_tunnel_segment_after_long_outage(has_trigger: bool) -> None:

@@ -129,9 +129,11 @@ impl VehicleTunnel {
         time.is_some_and(|time| read_clock() - *time <= period)
     }
 
-    /// See [`Vehicle::set_rtt`].
-    pub fn set_rtt(&self, rtt: Duration) {
-        self.shared.vehicle.lock().set_rtt(rtt);
+    /// See [`Vehicle::set_rtt`] and [`Vehicle::set_probe_rtt`].
+    pub fn set_rtts(&self, rtt: Duration, probe_rtt: Duration) {
+        let mut vehicle = self.shared.vehicle.lock();
+        vehicle.set_rtt(rtt);
+        vehicle.set_probe_rtt(probe_rtt);
     }
 
     /// See [`Vehicle::set_stalled_classes`].

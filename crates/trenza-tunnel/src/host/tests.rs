@@ -550,6 +550,18 @@ mod namespaces {
         }
     }
 
+    /// An open bug: Linux looks an IPv6 next hop up as it does a packet.
+    #[test]
+    #[ignore = "needs root"]
+    #[should_panic(expected = "dev trenza0")]
+    fn known_issue_an_ipv6_route_without_a_device_gets_the_uplink_of_its_next_hop() {
+        let router = create_router();
+        let _host = start_host(&router, &create_options(&["::/0"]));
+        let script = "ip route add 2001:db9::/32 via 2001:db8::1; ip -6 route show 2001:db9::/32";
+        let route = run_script(&router, script);
+        assert!(route.contains("dev wwan0"), "{route}");
+    }
+
     #[test]
     #[ignore = "needs root"]
     fn packets_from_the_tunnel_obey_refusing_routes_and_a_routes_mtu() {

@@ -203,7 +203,7 @@ impl<S: DatagramStream> PeerStreams<S> {
         if packet.is_opening() && packet.entry_time.is_none() && self.is_silent(now) {
             return Some(packet);
         }
-        self.waiting.record_reset(&packet);
+        self.waiting.remove_ended(&packet);
         let flow = packet.get_flow(Direction::Downlink);
         let has_address = |number: &u64| {
             (self.entries.get(number)).is_some_and(|entry| entry.claim.has_address(flow.local.0))

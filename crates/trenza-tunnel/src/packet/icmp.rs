@@ -9,7 +9,9 @@ use crate::options::MTU;
 
 pub(super) const HOP_LIMIT: u8 = 64;
 /// With it, an IPv4 error stays within the 576 bytes of RFC 1812 section 4.3.2.3.
-const MAX_QUOTE_LENGTH: usize = 548;
+const MAX_IPV4_QUOTE_LENGTH: usize = 548;
+/// An IPv6 error quotes as much as fits 1,280 bytes (RFC 4443 section 2.4).
+const MAX_IPV6_QUOTE_LENGTH: usize = 1232;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub(crate) enum Refusal {
@@ -30,7 +32,11 @@ pub(crate) fn build_error(packet: &Packet, refusal: Refusal) -> Option<Vec<u8>> 
     {
         return None;
     }
-    let quote = &packet.bytes()[..packet.bytes().len().min(MAX_QUOTE_LENGTH)];
+    let max_length = match packet.source() {
+        IpAddr::V4(_) => MAX_IPV4_QUOTE_LENGTH,
+        IpAddr::V6(_) => MAX_IPV6_QUOTE_LENGTH,
+    };
+    let quote = &packet.bytes()[..packet.bytes().len().min(max_length)];
     let mut error = Vec::new();
     let result = match (packet.destination(), packet.source()) {
         (IpAddr::V4(source), IpAddr::V4(destination)) => {

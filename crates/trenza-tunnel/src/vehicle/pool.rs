@@ -38,6 +38,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RTT_CHANGE: Duration = Duration::from_millis(30);
 /// A notice is repeated once, when any earlier one that could overtake it has expired.
 const NOTICE_REPEAT_DELAY: Duration = Duration::from_secs(12);
+/// Datagrams may have arrived, and so cannot be repeated through the next hub. They wait this long for one that has only
+/// paused, as for an upgrade. Later they would be too far out of order.
+const ABANDONED_TIMEOUT: Duration = Duration::from_millis(1500);
 
 type Group = (Class, FlowKind);
 
@@ -160,6 +163,8 @@ pub(super) struct Pool<O: StreamOpener> {
     /// The RTT in the last notice. A hub through which the vehicle sends nothing learns of no other.
     announced_rtt: Duration,
     has_sent_notice: bool,
+    /// When the vehicle last left this hub, until what waited then has been discarded.
+    abandon_time: Option<Instant>,
 }
 
 impl<O: StreamOpener> Pool<O> {
@@ -176,6 +181,7 @@ impl<O: StreamOpener> Pool<O> {
             notice_time: None,
             announced_rtt: Duration::ZERO,
             has_sent_notice: false,
+            abandon_time: None,
         }
     }
 
@@ -366,10 +372,12 @@ impl<O: StreamOpener> Pool<O> {
         entry.queue.into_segments(now)
     }
 
-    /// Resets the dedicated streams that hold packets, and returns those with which all TCP flows continue.
+    /// Resets the dedicated streams that hold TCP packets, and returns those with which all TCP flows continue.
     pub fn remove_waiting_streams(&mut self, now: Instant) -> Vec<OwnedPacket> {
-        let mut packets =
-            self.remove_streams(now, |queue, _| queue.is_dedicated && queue.held_bytes() > 0);
+        self.abandon_time = Some(now);
+        let mut packets = self.remove_streams(now, |Entry { queue, kind, .. }, _| {
+            *kind == FlowKind::Tcp && queue.is_dedicated && queue.held_bytes() > 0
+        });
         for entry in self.entries.values_mut() {
             packets.extend(entry.queue.take_segments(now, |_| true));
         }
@@ -438,7 +446,12 @@ impl<O: StreamOpener> Pool<O> {
         {
             self.send_probe(now, context);
         }
-        self.remove_streams(now, |queue, path| queue.is_reset_overdue(now, path))
+        let abandon_time = (self.abandon_time).take_if(|time| now >= *time + ABANDONED_TIMEOUT);
+        self.remove_streams(now, |Entry { queue, .. }, path| {
+            let times = queue.get_oldest_write_time().zip(abandon_time);
+            queue.is_reset_overdue(now, path)
+                || queue.is_dedicated && times.is_some_and(|(write_time, time)| write_time < time)
+        })
     }
 
     pub fn add_stats(&self, stats: &mut Stats) {
@@ -467,10 +480,10 @@ impl<O: StreamOpener> Pool<O> {
     fn remove_streams(
         &mut self,
         now: Instant,
-        matches: impl Fn(&Queue<O::Stream>, &PathState) -> bool,
+        matches: impl Fn(&Entry<O::Stream>, &PathState) -> bool,
     ) -> Vec<OwnedPacket> {
         let numbers = Vec::from_iter(self.entries.iter().filter_map(|(number, entry)| {
-            matches(&entry.queue, &self.paths[entry.queue.class.index()]).then_some(*number)
+            matches(entry, &self.paths[entry.queue.class.index()]).then_some(*number)
         }));
         (numbers.into_iter())
             .flat_map(|number| self.remove_stream(now, number))

@@ -54,9 +54,9 @@ impl Repeats {
         (packets.into_iter()).for_each(|mut packet| self.record_loss(now, &packet.as_packet()));
     }
 
-    /// Forgets the flow of this RST from the device.
-    pub fn record_reset(&mut self, packet: &Packet) {
-        self.lost.record_reset(packet);
+    /// Forgets the flow of this RST or SYN from the device.
+    pub fn remove_ended(&mut self, packet: &Packet) {
+        self.lost.remove_ended(packet);
         self.remove_flow(&packet.get_flow(Direction::Uplink));
     }
 

@@ -59,6 +59,7 @@ pub(super) struct Uplink<O: StreamOpener> {
     active_hub: Option<HubId>,
     suspicion: Option<Suspicion>,
     rtt: Duration,
+    pub probe_rtt: Option<Duration>,
     /// The packets for which no stream could be opened, and since when that has been so.
     waiting: VecDeque<OwnedPacket>,
     waiting_bytes: usize,
@@ -75,6 +76,7 @@ impl<O: StreamOpener> Uplink<O> {
             active_hub: None,
             suspicion: None,
             rtt: Duration::ZERO,
+            probe_rtt: None,
             waiting: VecDeque::new(),
             waiting_bytes: 0,
             failure_time: None,
@@ -153,7 +155,7 @@ impl<O: StreamOpener> Uplink<O> {
         }
         let is_segment = packet.headers.payload_length > 0 && packet.count_segments() == 1;
         match packet.headers.get_tcp() {
-            Some(tcp) if tcp.is_reset => self.repeats.record_reset(&packet),
+            Some(tcp) if tcp.is_reset || tcp.is_syn => self.repeats.remove_ended(&packet),
             Some(_) if is_segment && self.pools.len() > 1 => {
                 self.repeats
                     .record_segment(now, &packet, now + ANSWER_MARGIN + 2 * self.rtt);
@@ -284,7 +286,8 @@ impl<O: StreamOpener> Uplink<O> {
         let Some(active) = self.find_active_index().map(|index| &self.pools[index]) else {
             return;
         };
-        let (timeout, progress_time) = (OVERDUE_MARGIN + self.rtt, active.get_progress_time());
+        let rtt = self.probe_rtt.unwrap_or(self.rtt);
+        let (timeout, progress_time) = (OVERDUE_MARGIN + rtt, active.get_progress_time());
         self.suspicion
             .take_if(|each| progress_time > each.start_time);
         // A class without a link says nothing about the hub, and the others nothing about that class.
@@ -313,7 +316,7 @@ impl<O: StreamOpener> Uplink<O> {
             .or(answered_hub.map(|hub| (hub, now)));
         // After an outage all hubs answer at about the same time, and the less so the longer it was.
         let start_time = suspicion.start_time;
-        let compute_grace = |time: Instant| ((time - start_time) / 4).clamp(self.rtt, timeout);
+        let compute_grace = |time: Instant| ((time - start_time) / 4).clamp(rtt, timeout);
         match suspicion.answer {
             Some((hub, time)) if now - time >= compute_grace(time) => {
                 self.abandon_active_hub(now);
@@ -342,7 +345,7 @@ impl<O: StreamOpener> Uplink<O> {
         }
     }
 
-    /// Discards what waits for the active hub, which would arrive out of order if that returned.
+    /// Takes back the segments that wait for the active hub.
     fn abandon_active_hub(&mut self, now: Instant) {
         if let Some(index) = self.find_active_index() {
             let packets = self.pools[index].remove_waiting_streams(now);

@@ -164,6 +164,20 @@ fn a_segment_waits_for_an_absent_vehicle_while_that_has_its_network() {
 }
 
 #[test]
+fn no_copy_follows_the_syn_of_a_later_connection_on_its_ports() {
+    let (testbed, ends) = (
+        &mut direct::Testbed::new(),
+        list_hosts()[0].downlink(LISTED_PORT, FEED_PORT),
+    );
+    testbed.send_uplink(&ends.reverse().build_segment(0, b"1"));
+    for packet in [build_stamped_segment(ends, 7, 1), ends.build_syn()] {
+        testbed.read_from_hub_device(&mut prepend_virtio_header(&packet));
+    }
+    testbed.crash_vehicle();
+    assert_eq!(testbed.vehicle_device.take_packets(), [ends.build_syn()]);
+}
+
+#[test]
 fn a_segment_waits_for_a_vehicles_next_session() {
     let testbed = &mut direct::Testbed::without_session();
     let segment = list_hosts()[0].uplink(5000, 80).build_segment(1, b"sample");

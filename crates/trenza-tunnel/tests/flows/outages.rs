@@ -177,6 +177,54 @@ fn a_silent_hub_is_left_within_the_recovery_bound() {
 }
 
 #[test]
+fn a_backup_link_in_use_does_not_delay_the_change_of_the_hub() {
+    let testbed = &mut start_testbed(2, 0);
+    testbed.vehicle.set_rtt(milliseconds(650));
+    testbed.vehicle.set_probe_rtt(milliseconds(60));
+    let segment = (list_hosts()[0].uplink(5000, FEED_PORT)).build_segment(1, b"sample");
+    testbed.hubs[0].is_paused = true;
+    testbed.send_packet(true, &segment);
+    testbed.run_for(milliseconds(1090), |_| {});
+    assert!(testbed.hubs[1].device.take_packets().contains(&segment));
+}
+
+#[test]
+fn a_change_of_the_hub_loses_no_datagram_if_the_first_has_only_paused() {
+    for (pause_ms, is_complete) in [(1000, true), (3000, false)] {
+        let (testbed, ends) = (
+            &mut start_testbed(2, 0),
+            list_hosts()[0].uplink(LISTED_PORT, FEED_PORT),
+        );
+        let mut delivered_counts = [0; 2];
+        for time_ms in (0..6000).step_by(20) {
+            testbed.hubs[0].is_paused = (1000..1000 + pause_ms).contains(&time_ms);
+            if time_ms < 5000 {
+                testbed.send_packet(true, &ends.build_udp(b"sample"));
+            }
+            testbed.run_for(milliseconds(20), |_| {});
+            for (count, node) in delivered_counts.iter_mut().zip(&mut testbed.hubs) {
+                *count += node.device.take_packets().len();
+            }
+        }
+        assert_eq!(testbed.vehicle.get_stats().hub_change_count, 1);
+        assert_eq!(
+            delivered_counts.iter().sum::<usize>() == 250,
+            is_complete,
+            "{delivered_counts:?}"
+        );
+    }
+}
+
+#[test]
+fn an_error_quotes_as_much_as_its_family_allows() {
+    for (hosts, expected_length) in list_hosts().into_iter().zip([576, 1280]) {
+        let testbed = &mut crate::direct::Testbed::without_session();
+        testbed.send_downlink(&hosts.downlink(LISTED_PORT, 7).build_udp(&[0; 1400]));
+        assert_eq!(testbed.hub_device.take_packets()[0].len(), expected_length);
+    }
+}
+
+#[test]
 fn an_unanswered_segment_is_repeated_only_if_its_answer_may_have_gone_to_another_hub() {
     for (hub_count, is_answered, is_repeated) in
         [(2, false, true), (2, true, false), (1, false, false)]

@@ -146,6 +146,9 @@ impl Sessions {
                 let _ = timeout(CHECK_INTERVAL, client.wait_for_other_label(Some(&label))).await;
                 continue;
             }
+            if let Ok(Err(SessionError::Stopped)) = result {
+                return;
+            }
             let has_failed = |hub: &mut HubId| self.tunnel.has_failed(*hub, renewal_time.elapsed());
             if hub.take_if(has_failed).is_some() {
                 self.publish_session(key, None);

@@ -1,6 +1,7 @@
 //! Copies bytes between a vehicle's stream and a connector's, without interpreting them.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use trenza::resumable::CODE_PEER_GONE;
@@ -12,6 +13,9 @@ use trenza_wire::connector::CLOSE_CODE_UPGRADING;
 use trenza_wire::protocol::{Stream, find_error_code, is_agent_stop};
 
 use super::plain_udp::ReplyExpiry;
+
+/// An attachment that an upgrade has finished is reset after this, since its sender can no longer discard what expires in it.
+const FINISH_TIMEOUT: Duration = Duration::from_millis(500);
 
 struct CountingSink<S> {
     sink: S,
@@ -61,6 +65,7 @@ pub async fn join_streams(
         }) = connector.receive.connection().close_reason()
     {
         vehicle.receive.stop(0);
+        (vehicle.send).set_deadline(Instant::now() + FINISH_TIMEOUT, 0);
         return Ok(vehicle.send.finish()?);
     }
     if let Err(error) = &result {
