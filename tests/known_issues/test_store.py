@@ -8,6 +8,7 @@ ENTRIES = [
     create_regression("uploads.check_wrong_bind_mount_on_one_node"),
     create_check("uploads.check_exit_with_frozen_store", "a blocked thread outlives SIGKILL", strict=True, marks=[NEEDS_LOOP_DEVICE]),
     create_regression("uploads.check_store_filled_by_one_file"),
+    create_check("uploads.check_upload_rate_on_long_link", "an upload has at most 2 MiB in flight", strict=True),
 ]
 # fmt: on
 

@@ -4,6 +4,7 @@ import os
 import time
 from pathlib import Path
 
+from checks.emulator import EmulatedLink, Emulator
 from flows import wait_until
 from testbed import Testbed, require_condition, run_shell
 
@@ -91,3 +92,15 @@ def check_memory_with_large_backlog(has_trigger):
     status = Path(f"/proc/{agent.process.pid}/status").read_text()
     peak_mib = int(status.partition("VmHWM:")[2].split()[0]) // 1024
     assert peak_mib <= 32, f"the agent took {peak_mib} MiB"
+
+
+def check_upload_rate_on_long_link(has_trigger: bool) -> None:
+    """One file of 96 MiB takes at most 25 s on a link of 100 Mbit/s, with an RTT of 650 ms or 100 ms without the trigger."""
+    run_shell("mkdir store; mount -t tmpfs store store")
+    testbed = Testbed([], relay_class=Emulator)
+    link = EmulatedLink(650 if has_trigger else 100, 100_000)
+    testbed.relay.start_processes([testbed.create_agent([link])])
+    run_shell(f"truncate -s 96M video.ts; mv video.ts {SPOOL}")
+    assert wait_until((SAVED / "video.ts").exists, 25), (
+        "the file is not saved after 25 s"
+    )
