@@ -298,15 +298,47 @@ fn the_disk_of_a_spool_without_a_drop_in_is_unmounted_after_the_last_sync() {
 
 #[test]
 fn a_state_disk_that_mounts_late_restarts_the_unit() {
-    let script = r#"for path in /etc /run /var; do mount -t tmpfs tmpfs $path; done
-        state=/var/lib/trenza-agent; mkdir -p $state; echo "/dev/sdb $state ext4 nofail" > /etc/fstab
+    for (mount_point, state_directory) in [
+        ("/var/lib/trenza-agent", "/var/lib/trenza-agent"),
+        ("/var/data", "/var/data"),
+        ("/var/data", "/var/data/trenza"),
+    ] {
+        let script = r#"for path in /etc /run /var; do mount -t tmpfs tmpfs $path; done
+        state=$1; mkdir -p $state /etc/trenza; echo "/dev/sdb $state ext4 nofail" > /etc/fstab
+        echo "state_directory = '$2'" > /etc/trenza/agent.toml
         ln -s /bin/echo /var/systemctl; ln -s /bin/echo /var/systemd-run; PATH=/var:$PATH
         "$0" /run/systemd/generator
         arguments=$("$0" --prepare agent | grep -o -- '--wait-for-state.*')
         "$0" $arguments & sleep 1; echo mounting; mount -t tmpfs tmpfs $state; wait"#;
-    let mut command = Command::new("unshare");
-    command.args(["-Urm", "sh", "-ec", script]);
-    command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator"));
-    let expected = "mounting\n--no-block try-restart trenza-agent.service";
-    assert_eq!(run_successfully(&mut command).trim(), expected);
+        let mut command = Command::new("unshare");
+        command.args(["-Urm", "sh", "-ec", script]);
+        command.arg(format!("{PACKAGING_DIRECTORY}/trenza-generator"));
+        command.args([mount_point, state_directory]);
+        let expected = "mounting\n--no-block try-restart trenza-agent.service";
+        assert_eq!(run_successfully(&mut command).trim(), expected);
+    }
+}
+
+#[test]
+fn the_bare_mount_point_of_a_configured_state_directory_is_read_only() {
+    for role in ["agent", "connector", "gateway"] {
+        let generate = |qlog_directory: &str, command: &str| {
+            let script = format!(
+                r#"mkdir -p disks/data; echo '/dev/sdb /var/disks/data ext4 nofail' > /etc/fstab; {command}
+                printf 'state_directory = "/var/disks/data/state"\nqlog_directory = "{qlog_directory}"' > /etc/trenza/{role}.toml"#
+            );
+            let drop_in = generate_drop_in("-Urm", role, &script);
+            let settings = drop_in.lines().filter(|line| line.contains("/var/disks"));
+            Vec::from_iter(settings).join(" ")
+        };
+        assert_eq!(generate("/var/disks/data/qlog", "true"), "");
+        assert_eq!(
+            generate("/var/disks", "true"),
+            r#"ReadOnlyPaths="-/var/disks/data" ReadWritePaths="-/var/disks""#
+        );
+        assert_eq!(
+            generate("/opt/qlog", "mount -t tmpfs tmpfs disks/data"),
+            r#"ReadWritePaths="-/var/disks/data""#
+        );
+    }
 }
