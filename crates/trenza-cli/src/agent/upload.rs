@@ -129,16 +129,18 @@ impl UploadRelay {
         let mut departure = self.moves.take_departure(&hash);
         let permit = run_while_connected(client, budget.acquire_many(cost)).await??;
         let mut lease = run_while_connected(client, dialer.acquire()).await??;
-        let target = (&lease, &mut departure, false);
+        departure.take_if(|each| each.lease.connection.id() == lease.connection.id());
+        let target = (&lease, &mut departure, None);
         let mut result = (self.relay_until_move(dialer, target, manifest.clone(), client)).await;
-        if let Some(departure) = departure
-            && result
-                .as_ref()
-                .is_err_and(|error| error.is::<MissingParts>())
-        {
-            lease = departure.lease;
-            result =
-                (self.relay_until_move(dialer, (&lease, &mut None, true), manifest, client)).await;
+        match (departure, &result) {
+            (Some(departure), Err(error)) if error.is::<MissingParts>() => {
+                lease = departure.lease.clone();
+                let target = (&lease, &mut None, Some(departure));
+                result = (self.relay_until_move(dialer, target, manifest, client)).await;
+            }
+            (None, _) | (_, Ok((Reply::Saved { .. }, _))) => {}
+            // This gateway has not said whether it has the parts.
+            (Some(departure), _) => self.moves.record_departure(hash, departure),
         }
         let ((mut reply, sent_length), id) = (result?, lease.connection.id());
         match &mut reply {
@@ -165,17 +167,19 @@ impl UploadRelay {
         Ok(reply)
     }
 
-    /// Like [`relay_on`], but ends once the upload should leave the gateway. One that `has_returned` from
-    /// another store leaves only at an eviction, or to start again.
+    /// Like [`relay_on`], but ends once the upload should leave the gateway. One that has returned to its
+    /// `origin` from another store leaves only at an eviction, or to start again.
     async fn relay_until_move(
         &self,
         dialer: &Dialer,
-        (lease, departure, has_returned): (&Lease, &mut Option<Departure>, bool),
+        (lease, departure, origin): (&Lease, &mut Option<Departure>, Option<Departure>),
         manifest: Manifest,
         client: &mut UnixStream,
     ) -> Result<(Reply, u64)> {
         let (hash, size, connection) = (manifest.sha256, manifest.size, &lease.connection);
-        let (reports, mut receiver) = watch::channel(None);
+        let has_returned = origin.is_some();
+        // An overloaded origin may never report, and the upload must still be able to leave it.
+        let (reports, mut receiver) = watch::channel(origin.as_ref().map(|each| each.saved_bytes));
         let get_saved_bytes = || reports.borrow().unwrap_or(0);
         // Its output is whether the file may start again. One of a single part has no reports, and stays.
         let wait_for_move = async {
@@ -206,19 +210,39 @@ impl UploadRelay {
             }
             may_restart
         };
-        tokio::select! {
+        let result = tokio::select! {
             result = relay_on(lease, manifest, client, departure, &reports) => result,
             // Resuming on the next node lets a draining one exit.
             () = dialer.wait_for_eviction(lease) => bail!("moving to another gateway"),
             may_restart = wait_for_move => {
-                let (lease, saved_bytes) = (lease.clone(), get_saved_bytes());
                 match may_restart {
                     true => self.moves.record_restart(hash),
-                    false => self.moves.record_departure(hash, Departure { lease, saved_bytes }),
+                    false => self.moves.record_departure(hash, Departure::new(lease, get_saved_bytes())),
                 }
                 bail!("moving to a better gateway")
             }
+        };
+        // The next attempt begins on the current gateway, which may have another store.
+        let is_interrupted = matches!(
+            result,
+            Err(_)
+                | Ok((
+                    Reply::Failed {
+                        kind: FailureKind::Interrupted,
+                        ..
+                    },
+                    _
+                ))
+        );
+        if is_interrupted
+            && (has_returned || connection.is_superseded())
+            && let saved_bytes @ 1.. = get_saved_bytes()
+        {
+            let origin = origin.filter(|each| each.saved_bytes >= saved_bytes);
+            let departure = origin.unwrap_or_else(|| Departure::new(lease, saved_bytes));
+            self.moves.record_departure(hash, departure);
         }
+        result
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use trenza::{Connection, LinkHealth};
 
@@ -13,19 +13,39 @@ use crate::agent::dialer::Lease;
 
 /// Covers the sender's delay before its next attempt. The previous connection stays open until then.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the attempts to return if the links have no rate estimate, or a low one.
+const MAX_RETURN_TIMEOUT: Duration = Duration::from_secs(600);
 /// More files than are ever in progress together.
 const MAX_RESTART_COUNT: usize = 256;
 
 /// Where an upload has been, and how many of its bytes that gateway has saved.
+#[derive(Clone)]
 pub struct Departure {
     pub lease: Lease,
     pub saved_bytes: u64,
+    /// Attempts that save nothing keep the departure, until they have cost more time than a restart.
+    deadline: Instant,
 }
+
+impl Departure {
+    pub fn new(lease: &Lease, saved_bytes: u64) -> Self {
+        let link_rate = Progress::measure(&lease.connection, saved_bytes).link_rate;
+        let restart_duration = Duration::from_secs(saved_bytes / link_rate.max(1));
+        Self {
+            lease: lease.clone(),
+            saved_bytes,
+            deadline: Instant::now() + restart_duration.clamp(MOVE_TIMEOUT, MAX_RETURN_TIMEOUT),
+        }
+    }
+}
+
+/// Each with the time at which it was recorded.
+type DepartureTable = HashMap<[u8; 32], (Instant, Departure)>;
 
 /// By the hash of a file's content.
 #[derive(Default)]
 pub struct PendingMoves {
-    departures: Arc<Mutex<HashMap<[u8; 32], Departure>>>,
+    departures: Arc<Mutex<DepartureTable>>,
     /// The latest files that have moved without a way back.
     restarts: Mutex<VecDeque<[u8; 32]>>,
 }
@@ -58,15 +78,11 @@ impl Progress {
 
 impl PendingMoves {
     pub fn record_departure(&self, hash: [u8; 32], departure: Departure) {
-        let (table, id) = (
-            Arc::clone(&self.departures),
-            departure.lease.connection.id(),
-        );
-        table.lock().unwrap().insert(hash, departure);
+        let (table, record_time) = (Arc::clone(&self.departures), Instant::now());
+        table.lock().unwrap().insert(hash, (record_time, departure));
         tokio::spawn(async move {
             tokio::time::sleep(MOVE_TIMEOUT).await;
-            (table.lock().unwrap())
-                .retain(|key, each| (*key, each.lease.connection.id()) != (hash, id));
+            (table.lock().unwrap()).retain(|key, (time, _)| (*key, *time) != (hash, record_time));
         });
     }
 
@@ -82,7 +98,11 @@ impl PendingMoves {
 
     /// `None` unless the file has just left a gateway that would still take it.
     pub fn take_departure(&self, hash: &[u8; 32]) -> Option<Departure> {
-        let departure = self.departures.lock().unwrap().remove(hash)?;
+        let (_, departure) = self.departures.lock().unwrap().remove(hash)?;
+        if Instant::now() > departure.deadline {
+            self.record_restart(*hash);
+            return None;
+        }
         let connection = &departure.lease.connection;
         (!connection.is_draining() && connection.close_reason().is_none()).then_some(departure)
     }

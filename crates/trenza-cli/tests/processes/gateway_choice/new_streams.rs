@@ -12,7 +12,8 @@ use trenza_testbed::{Connection, Node, Service, Testbed, Upload};
 use super::set_gateways;
 use crate::operations::*;
 use crate::udp_forwarding::{add_udp_forward, bind_socket, receive_datagram};
-use crate::uploads::find_upload_gateway;
+use crate::uploads::directory_store::start_traced_gateway;
+use crate::uploads::{find_upload_gateway, wait_for_parts};
 
 const RTP_HEADER: [u8; 12] = [0x80, 96, 0, 1, 0, 0, 0, 0, 1, 2, 3, 4];
 
@@ -151,6 +152,29 @@ fn a_large_upload_returns_from_a_better_gateway_that_has_another_store() {
         get_received_bytes(&testbed.gateways[0]) > byte_count + 3 * MIB
     });
     assert!(get_received_bytes(&testbed.gateways[1]) < MIB);
+}
+
+/// A gateway refuses the return while the upload's previous attempt is still in a write.
+#[test]
+fn an_upload_keeps_its_parts_if_a_slow_gateway_refuses_its_first_return() {
+    let mut testbed = create_clean_testbed(2, 1, 8);
+    (testbed.gateways[1].merge_config(toml! { upload_store = "other" })).unwrap();
+    let [old, new] = [0, 1].map(|index| testbed.network.relay.routes()[index].listen);
+    set_gateways(&mut testbed, [old]);
+    testbed.gateways[1].start().unwrap();
+    start_traced_gateway(&mut testbed, "pwritev", "delay_enter=1500000", &[]);
+    let _upload = start_long_upload(&testbed, 0);
+    wait_for_parts(&testbed, 1);
+    set_gateways(&mut testbed, [new]);
+    testbed.agents[0].send_signal(Signal::HUP).unwrap();
+    wait_until("the move", || {
+        get_status(&testbed.gateways[1])["uploads"]["failed_attempt_count"] != 0
+    });
+    let byte_count = get_received_bytes(&testbed.gateways[0]);
+    wait_until("further parts at the first gateway", || {
+        assert!(get_received_bytes(&testbed.gateways[1]) < MIB);
+        get_received_bytes(&testbed.gateways[0]) > byte_count + 3 * MIB
+    });
 }
 
 #[test]

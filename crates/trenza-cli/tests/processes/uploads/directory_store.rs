@@ -38,7 +38,12 @@ fn start_wrapped_gateway(testbed: &mut Testbed, wrapper: &mut Command) {
 }
 
 /// Starts the gateway under strace, which applies `fault` to each `system_call`.
-fn start_traced_gateway(testbed: &mut Testbed, system_call: &str, fault: &str, options: &[&str]) {
+pub fn start_traced_gateway(
+    testbed: &mut Testbed,
+    system_call: &str,
+    fault: &str,
+    options: &[&str],
+) {
     let mut strace = Command::new("strace");
     strace
         .args(["-Dfqq", "--seccomp-bpf", "--output=/dev/null"])
