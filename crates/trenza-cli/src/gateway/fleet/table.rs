@@ -31,6 +31,8 @@ pub struct Table {
     changes: BTreeMap<(u16, u64), Arc<VehicleStatus>>,
     version: u64,
     needs_save: bool,
+    /// An own status up to this time is that of an earlier process, which may have written later ones.
+    restore_time_ms: i64,
     /// No vehicle here has a row.
     forgotten: ForgottenVehicles,
     /// It rises with each change of `forgotten`.
@@ -47,7 +49,10 @@ impl Table {
         let times_ms = vehicles.iter().map(|vehicle| vehicle.update_time_ms);
         let latest_ms = times_ms.chain(forgotten.values().copied()).max();
         let offset_ms = now_ms.saturating_sub(latest_ms.unwrap_or(0)).min(0);
-        let mut table = Self::default();
+        let mut table = Self {
+            restore_time_ms: now_ms,
+            ..Self::default()
+        };
         table.merge_vehicles(vehicles, offset_ms);
         table.merge_forgotten(forgotten, offset_ms);
         table
@@ -59,7 +64,11 @@ impl Table {
         vehicles.retain(|copy| {
             let is_original = |(_, own): &(u64, Arc<VehicleStatus>)| {
                 let time_ms = copy.update_time_ms.saturating_add(offset_ms);
-                own.node_id == own_id && time_ms.saturating_sub(own.update_time_ms) < MAX_TRANSIT_MS
+                let is_lost =
+                    own.update_time_ms <= self.restore_time_ms && has_other_input(copy, own);
+                own.node_id == own_id
+                    && !is_lost
+                    && time_ms.saturating_sub(own.update_time_ms) < MAX_TRANSIT_MS
             };
             copy.node_id != own_id || !self.rows.get(&copy.name).is_some_and(is_original)
         });
@@ -204,6 +213,15 @@ pub fn shift_times(status: &mut VehicleStatus, offset_ms: i64) {
     {
         *time_ms = time_ms.saturating_add(offset_ms);
     }
+}
+
+/// Whether `copy` has a report or a stop that `own` lacks. Their times cannot show that within [`MAX_TRANSIT_MS`].
+fn has_other_input(copy: &VehicleStatus, own: &VehicleStatus) -> bool {
+    let get_report_id = |status: &VehicleStatus| {
+        (status.report.as_ref()).map(|each| (each.instance, each.sequence))
+    };
+    get_report_id(copy) != get_report_id(own)
+        || (copy.state == VehicleState::Offline && own.state != VehicleState::Offline)
 }
 
 /// A vehicle reports to one node at a time, but may have connections to several.
@@ -388,6 +406,27 @@ mod tests {
             table.merge_answer(1, vec![status.clone()], offset_ms);
             assert_eq!(table.list_changes(1, &mut version).len(), expected_count);
         }
+    }
+
+    #[test]
+    fn a_stop_just_after_the_last_save_returns_from_a_peer() {
+        let saved = create_status(1, Healthy, None, 100);
+        let mut table = restore_table(105_000, vec![saved.clone()]);
+        table.record_departure("", 1, 100_000);
+        let mut version = table.version;
+        for (state, offset_ms, expected_count) in [
+            (Healthy, 40, 0),
+            (VehicleState::Offline, 500, 1),
+            (VehicleState::Offline, 540, 0),
+        ] {
+            let copy = VehicleStatus {
+                state,
+                ..saved.clone()
+            };
+            table.merge_answer(1, vec![copy], offset_ms);
+            assert_eq!(table.list_changes(1, &mut version).len(), expected_count);
+        }
+        assert_eq!(table.get_status("").unwrap().state, VehicleState::Offline);
     }
 
     #[test]
