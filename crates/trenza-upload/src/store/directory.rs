@@ -21,6 +21,7 @@ mod root;
 mod root_directory;
 mod share;
 mod space;
+mod sparse_reservations;
 pub mod state_origin;
 
 use std::fs::{self, File};
@@ -156,7 +157,7 @@ impl DirectoryStore {
         let save = || async {
             let _slot = self.small_file_slots.acquire().await?;
             let root = self.root.open()?;
-            let admission = self.shares.admit_upload(&root, upload).await?;
+            let admission = self.shares.admit_upload(&root, &self.space, upload).await?;
             let directory = root.create_staging_directory(&upload.vehicle)?;
             let staged = create_staged_file(&directory.join(""))?;
             write_blocks_at(staged.as_file(), content.as_ref(), 0)?;
@@ -180,7 +181,10 @@ impl DirectoryStore {
             Some(name) => Ok(name),
             None => {
                 let acquire = || async {
-                    let _admission = self.shares.admit_upload(&self.root.open()?, upload).await?;
+                    let _admission = self
+                        .shares
+                        .admit_upload(&self.root.open()?, &self.space, upload)
+                        .await?;
                     PartialFile::acquire(&self.root, &self.space, upload).await
                 };
                 match self

@@ -2,6 +2,7 @@
 //!
 //! Errors are ignored: other nodes change the same files, and the next pass tries again.
 
+use std::fs::Metadata;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -13,7 +14,7 @@ use super::open_directory::OpenDirectory;
 use super::partial_file::release_reservations;
 use super::revalidation::read_current_metadata;
 use super::root_directory::RootDirectory;
-use super::space::get_allocated_bytes;
+use super::space::{get_allocated_bytes, get_reserved_bytes};
 use crate::store::WORK_PREFIX;
 
 /// An upload without a write for this long is idle, and may lose its reservation.
@@ -21,12 +22,16 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// After this idle time, a full store deletes an upload even while others are still completing.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(3600);
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(7 * 24 * 3600);
+const MAX_LISTING_COUNT: usize = 4;
 
 /// The directory of an unfinished upload, or the staged copy of a small file.
 struct WorkEntry {
     path: PathBuf,
     idle_time: Duration,
+    /// Includes `unwritten_bytes`.
     allocated_bytes: u64,
+    /// Reserved only by the length of a file, so the file system still counts them as free.
+    unwritten_bytes: u64,
 }
 
 /// Deletes the uploads that have expired, and releases the reservations of idle ones.
@@ -110,6 +115,11 @@ pub fn measure_upload(directory: &Path) -> u64 {
     read_entry(directory.to_owned(), SystemTime::now()).map_or(0, |entry| entry.allocated_bytes)
 }
 
+pub fn measure_unwritten_bytes(root: &RootDirectory) -> u64 {
+    let entries = list_entries(&root.join(WORK_PREFIX), SystemTime::now());
+    entries.iter().map(|entry| entry.unwritten_bytes).sum()
+}
+
 fn list_entries(work_directory: &Path, now: SystemTime) -> Vec<WorkEntry> {
     let entries = WalkDir::new(work_directory).min_depth(2).max_depth(2);
     (entries.into_iter().flatten())
@@ -118,22 +128,30 @@ fn list_entries(work_directory: &Path, now: SystemTime) -> Vec<WorkEntry> {
 }
 
 fn read_entry(path: PathBuf, now: SystemTime) -> Option<WorkEntry> {
-    let files: Vec<_> = (WalkDir::new(&path)
-        .follow_root_links(false)
-        .into_iter()
-        .flatten())
-    .filter_map(|entry| {
-        read_current_metadata(entry.path())
-            .ok()
-            .filter(|metadata| metadata.is_file())
-    })
-    .collect();
+    let mut files = Vec::new();
+    // Each checkpoint renames the file, possibly between the listing and the read of its metadata.
+    for _ in 0..MAX_LISTING_COUNT {
+        let entries = WalkDir::new(&path).follow_root_links(false).into_iter();
+        let results = Vec::from_iter(
+            entries
+                .flatten()
+                .map(|entry| read_current_metadata(entry.path())),
+        );
+        let is_complete = results.iter().all(Result::is_ok);
+        files = Vec::from_iter(results.into_iter().flatten().filter(Metadata::is_file));
+        if is_complete {
+            break;
+        }
+    }
     let write_time = (files.iter().filter_map(|file| file.modified().ok()).max())
         .or_else(|| path.metadata().ok()?.modified().ok())?;
     Some(WorkEntry {
         path,
         idle_time: now.duration_since(write_time).unwrap_or_default(),
-        allocated_bytes: files.iter().map(get_allocated_bytes).sum(),
+        allocated_bytes: files.iter().map(get_reserved_bytes).sum(),
+        unwritten_bytes: (files.iter())
+            .map(|file| get_reserved_bytes(file) - get_allocated_bytes(file))
+            .sum(),
     })
 }
 

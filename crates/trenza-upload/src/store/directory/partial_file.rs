@@ -24,7 +24,7 @@ use super::open_directory::{OpenDirectory, open_file};
 use super::revalidation::{read_current_metadata, revalidate_directory};
 use super::root::StoreRoot;
 use super::root_directory::RootDirectory;
-use super::space::{SpaceManager, get_allocated_bytes};
+use super::space::{SpaceManager, get_reserved_bytes};
 use super::{CURRENT_TIMESTAMPS, STAGED_NAME_PREFIX, ignore_not_found};
 use crate::PART_LENGTH;
 use crate::error::SaveError;
@@ -203,7 +203,7 @@ async fn take_over_file(
     while has_one_link && Instant::now() < deadline {
         match file.try_lock() {
             Ok(()) => {
-                space.reserve_space(&file, checkpoint.size)?;
+                space.reserve_space(root, &file, checkpoint.size)?;
                 fs::rename(old_path, new_path)?;
                 return file.unlock();
             }
@@ -229,7 +229,7 @@ async fn take_over_file(
 pub fn release_reservations(directory: &OpenDirectory) -> io::Result<()> {
     for (path, checkpoint) in list_checkpoints(directory)? {
         let metadata = read_current_metadata(&path)?;
-        let has_reservation = get_allocated_bytes(&metadata) >= checkpoint.size;
+        let has_reservation = get_reserved_bytes(&metadata) >= checkpoint.size;
         if !checkpoint.is_complete() && has_reservation && metadata.nlink() == 1 {
             let file = open_for_writing(&path)?;
             file.try_lock()?;

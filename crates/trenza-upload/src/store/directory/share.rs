@@ -12,12 +12,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
-use rustix::fs::{StatVfs, statvfs};
+use rustix::fs::StatVfs;
 use tokio::task::block_in_place;
 
 use super::cleanup::{measure_upload, measure_uploads};
 use super::root_directory::RootDirectory;
-use super::space::get_allocated_bytes;
+use super::space::{SpaceManager, get_allocated_bytes};
 use crate::error::{SaveError, ShareExceeded};
 use crate::store::{Upload, WORK_PREFIX};
 
@@ -73,13 +73,15 @@ impl Shares {
     pub async fn admit_upload(
         &self,
         root: &RootDirectory,
+        space: &SpaceManager,
         upload: &Upload,
     ) -> Result<Admission, SaveError> {
         let (vehicle, size) = (&upload.vehicle, upload.manifest.size);
         let share = Arc::clone(self.0.lock().unwrap().entry(vehicle.clone()).or_default());
         let mut state = share.state.lock().await;
         let pending_bytes = share.pending_bytes.load(Relaxed);
-        if !state.is_within_share(root, upload, pending_bytes)? {
+        let statistics = space.read_statistics(&root.join(""))?;
+        if !state.is_within_share(root, &statistics, upload, pending_bytes)? {
             let reason = format!(
                 "No space left for vehicle {vehicle:?}, which would exceed its share of upload_store with {size} more bytes"
             );
@@ -98,11 +100,12 @@ impl ShareState {
     fn is_within_share(
         &mut self,
         root: &RootDirectory,
+        statistics: &StatVfs,
         upload: &Upload,
         pending_bytes: u64,
     ) -> io::Result<bool> {
-        let (statistics, size) = (statvfs(root.join(""))?, upload.manifest.size);
-        let (free, total) = read_amounts(&statistics);
+        let size = upload.manifest.size;
+        let (free, total) = read_amounts(statistics);
         // A file system without a size limit reports no blocks.
         if total.bytes == 0 {
             return Ok(true);

@@ -1,12 +1,13 @@
 //! Admission to a directory store. An upload starts only once the space for its whole file is
 //! reserved, so that unfinished uploads cannot fill a small store and then wait for each other.
 
+use std::cell::Cell;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Result, anyhow};
@@ -20,6 +21,7 @@ use super::open_directory::OpenDirectory;
 use super::revalidation::read_current_metadata;
 use super::root::StoreRoot;
 use super::root_directory::RootDirectory;
+use super::sparse_reservations::SparseReservations;
 use super::{cleanup, create_staged_file};
 use crate::error::SaveError;
 use crate::store::Upload;
@@ -44,6 +46,7 @@ const MIN_RECLAIM_INTERVAL: Duration = Duration::from_secs(2);
 pub struct SpaceManager {
     /// Makes the check for free space and the reservation one step on this node.
     reservation_lock: Mutex<()>,
+    sparse_reservations: SparseReservations,
     /// When this node last saved a file, or found an active upload of any node.
     activity_time: Mutex<Option<Instant>>,
     reclaim_time: tokio::sync::Mutex<Option<Instant>>,
@@ -57,10 +60,12 @@ impl SpaceManager {
         root: &RootDirectory,
         upload: &Upload,
     ) -> io::Result<(OpenDirectory, NamedTempFile)> {
-        let _guard = self.reservation_lock.lock().unwrap();
+        let _guard = self.lock_reservations();
         let (prefix, size) = (upload.build_work_prefix(), upload.manifest.size);
         let directory = root.join(&prefix);
-        let statistics = directory.ancestors().find_map(|path| statvfs(path).ok());
+        let statistics = directory
+            .ancestors()
+            .find_map(|path| self.read_statistics(path).ok());
         if statistics.is_some_and(|statistics| {
             lacks_inodes(&statistics) || compute_shortfall(&statistics, size) > 0
         }) {
@@ -68,32 +73,98 @@ impl SpaceManager {
         }
         let directory = OpenDirectory::create_at(root.as_fd(), prefix)?;
         let file = create_staged_file(&directory.join(""))?;
-        self.allocate_range(file.as_file(), 0, size)?;
+        self.allocate_range(root, file.as_file(), 0, size)?;
         Ok((directory, file))
     }
 
-    /// Allocates the first `size` bytes of `file`, without changing its length.
-    pub fn reserve_space(&self, file: &File, size: u64) -> io::Result<()> {
+    /// Like statvfs(3), but no reserved byte counts as free.
+    pub fn read_statistics(&self, path: &Path) -> io::Result<StatVfs> {
+        Ok((self.sparse_reservations).exclude_reservations(statvfs(path)?))
+    }
+
+    /// Its holder may be listing all unfinished uploads, so the other tasks leave a thread that waits.
+    fn lock_reservations(&self) -> MutexGuard<'_, ()> {
+        (self.reservation_lock.try_lock())
+            .unwrap_or_else(|_| block_in_place(|| self.reservation_lock.lock().unwrap()))
+    }
+
+    /// Reserves the first `size` bytes of `file`.
+    pub fn reserve_space(&self, root: &RootDirectory, file: &File, size: u64) -> io::Result<()> {
         // XFS requires free space for the whole range, even where that is allocated.
-        let offset = get_allocated_bytes(&file.metadata()?);
-        if offset >= size {
+        let metadata = file.metadata()?;
+        let offset = get_allocated_bytes(&metadata);
+        if get_reserved_bytes(&metadata) >= size {
             self.record_activity();
             return Ok(());
         }
-        let _guard = self.reservation_lock.lock().unwrap();
-        if compute_shortfall(&fstatvfs(file)?, size - offset) > 0 {
+        let _guard = self.lock_reservations();
+        if compute_shortfall(&self.read_statistics(&root.join(""))?, size - offset) > 0 {
             return Err(Errno::NOSPC.into());
         }
-        self.allocate_range(file, offset, size - offset)
+        self.allocate_range(root, file, offset, size - offset)
     }
 
     /// The caller checks the free space: an fallocate that fails first takes all of it from the other uploads.
-    fn allocate_range(&self, file: &File, offset: u64, length: u64) -> io::Result<()> {
+    fn allocate_range(
+        &self,
+        root: &RootDirectory,
+        file: &File,
+        offset: u64,
+        length: u64,
+    ) -> io::Result<()> {
         match fallocate(file, FallocateFlags::KEEP_SIZE, offset, length) {
-            Ok(()) | Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::PERM) => self.record_activity(),
+            Ok(()) => self.sparse_reservations.clear_listing(),
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::PERM) => {
+                self.extend_file(root, file, offset, length)?
+            }
             Err(error) => return Err(error.into()),
         }
+        self.record_activity();
         Ok(())
+    }
+
+    /// Makes a sparse reservation. It precedes the listing, so of two nodes at least one sees the other's.
+    fn extend_file(
+        &self,
+        root: &RootDirectory,
+        file: &File,
+        offset: u64,
+        length: u64,
+    ) -> io::Result<()> {
+        let metadata = file.metadata()?;
+        file.set_len(offset + length)?;
+        if self.sparse_reservations.take_allowance(length) {
+            return Ok(());
+        }
+        let other_bytes =
+            block_in_place(|| cleanup::measure_unwritten_bytes(root)).saturating_sub(length);
+        let statistics = fstatvfs(file)?;
+        let unreserved_bytes = get_free_bytes(&statistics).saturating_sub(other_bytes);
+        self.sparse_reservations.record_listing(unreserved_bytes);
+        if compute_shortfall(
+            &self.sparse_reservations.exclude_reservations(statistics),
+            length,
+        ) > 0
+        {
+            file.set_len(metadata.len())?;
+            // The mtime tells for how long the upload has been idle.
+            let _ = file.set_modified(metadata.modified()?);
+            return Err(Errno::NOSPC.into());
+        }
+        (self.sparse_reservations).record_listing(unreserved_bytes.saturating_sub(length));
+        Ok(())
+    }
+
+    /// Returns whether that has shown more unreserved space.
+    fn list_sparse_reservations(&self, root: &RootDirectory) -> bool {
+        self.sparse_reservations.is_in_use() && {
+            let _guard = self.lock_reservations();
+            let unwritten_bytes = cleanup::measure_unwritten_bytes(root);
+            statvfs(root.join("")).is_ok_and(|statistics| {
+                let unreserved_bytes = get_free_bytes(&statistics).saturating_sub(unwritten_bytes);
+                self.sparse_reservations.record_listing(unreserved_bytes)
+            })
+        }
     }
 
     pub fn record_activity(&self) {
@@ -135,15 +206,20 @@ impl SpaceManager {
         if (1..size).contains(&statistics.f_blocks.saturating_mul(statistics.f_frsize)) {
             return Ok(false);
         }
+        let has_more_space = Cell::new(false);
         if reclaim_time.is_none_or(|time| time.elapsed() > MIN_RECLAIM_INTERVAL) {
             let own_directory = root.join(upload.build_work_prefix());
             let get_shortfall = |allocated_bytes| {
                 let missing_bytes = size.saturating_sub(allocated_bytes);
-                statvfs(root.join("")).map_or(0, |statistics| {
-                    // The deletion of any upload frees inodes.
-                    let needs_inodes = allocated_bytes == 0 && lacks_inodes(&statistics);
-                    compute_shortfall(&statistics, missing_bytes).max(needs_inodes.into())
-                })
+                if self.list_sparse_reservations(&root) {
+                    has_more_space.set(true);
+                }
+                self.read_statistics(&root.join(""))
+                    .map_or(0, |statistics| {
+                        // The deletion of any upload frees inodes.
+                        let needs_inodes = allocated_bytes == 0 && lacks_inodes(&statistics);
+                        compute_shortfall(&statistics, missing_bytes).max(needs_inodes.into())
+                    })
             };
             let now = SystemTime::now();
             if block_in_place(|| cleanup::reclaim_space(&root, &own_directory, now, get_shortfall))
@@ -158,7 +234,7 @@ impl SpaceManager {
             }
             *reclaim_time = Some(Instant::now());
         }
-        Ok(self.has_activity_within(ACTIVITY_TIMEOUT))
+        Ok(has_more_space.get() || self.has_activity_within(ACTIVITY_TIMEOUT))
     }
 
     fn has_activity_within(&self, duration: Duration) -> bool {
@@ -188,7 +264,7 @@ pub fn is_low_on_space(statistics: &StatVfs) -> bool {
 
 /// Why the file system can take no upload.
 pub fn describe_unwritable(statistics: &StatVfs) -> Option<String> {
-    let free_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let free_bytes = get_free_bytes(statistics);
     if statistics.f_flag.contains(StatVfsMountFlags::RDONLY) {
         Some("is on a read-only file system".into())
     } else if statistics.f_blocks != 0 && free_bytes < MIN_MARGIN {
@@ -210,10 +286,19 @@ fn compute_shortfall(statistics: &StatVfs, missing_bytes: u64) -> u64 {
     if statistics.f_blocks == 0 {
         return 0;
     }
-    let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+    let available_bytes = get_free_bytes(statistics);
     let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
     let margin = (total_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN, MAX_MARGIN);
     (missing_bytes + missing_bytes.min(margin)).saturating_sub(available_bytes)
+}
+
+fn get_free_bytes(statistics: &StatVfs) -> u64 {
+    statistics.f_bavail.saturating_mul(statistics.f_frsize)
+}
+
+/// The space of an unfinished file, with a reservation of either kind.
+pub fn get_reserved_bytes(metadata: &Metadata) -> u64 {
+    get_allocated_bytes(metadata).max(metadata.len())
 }
 
 /// `st_blocks` counts units of 512 bytes (inode(7)).

@@ -149,3 +149,26 @@ fn a_vehicles_only_file_is_saved_if_it_leaves_room_for_reports() {
         assert!(upload.process.wait_for_exit().unwrap().success());
     }
 }
+
+/// Linux's NFS client answers `FALLOC_FL_KEEP_SIZE` with `EOPNOTSUPP`.
+#[test]
+fn uploads_do_not_fill_a_store_that_cannot_allocate_space_in_advance() {
+    let mut testbed = create_clean_testbed(1, 6, 20);
+    let script = r#"set -- strace -Dfqq --seccomp-bpf -o/dev/null --trace=fallocate \
+        --inject=fallocate:error=EOPNOTSUPP "$@""#;
+    let store = start_with_small_store(&mut testbed, 16, script);
+    for agent in &mut testbed.agents[1..] {
+        agent.start().unwrap();
+    }
+    let start_upload =
+        |index: usize| Upload::start(&testbed, index, &index.to_string(), 6 * MIB).unwrap();
+    let uploads = (0..6).map(start_upload).collect();
+    std::thread::scope(|scope| {
+        let consumer = scope.spawn(|| consume_uploads(&testbed, &store, uploads));
+        while !consumer.is_finished() {
+            assert!(rustix::fs::statvfs(&store).unwrap().f_bavail > 0);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    });
+    assert!(!testbed.gateways[0].read_log().contains("is deleted"));
+}
