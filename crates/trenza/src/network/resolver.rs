@@ -65,6 +65,21 @@ fn canonicalize_address(mut address: SocketAddr) -> SocketAddr {
     address
 }
 
+/// What the links, including backups, have last answered while no gateway did.
+struct LinkAnswer {
+    addresses: Vec<SocketAddr>,
+    expiry: Instant,
+}
+
+impl LinkAnswer {
+    /// Whether `system_answer` has all of these addresses, so that a metered link would add none.
+    fn is_repeated_by(&self, system_answer: &[SocketAddr]) -> bool {
+        Instant::now() < self.expiry
+            && !self.addresses.is_empty()
+            && (self.addresses.iter()).all(|address| system_answer.contains(address))
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Resolver {
     pub worker: Arc<Worker>,
@@ -130,6 +145,7 @@ impl Resolver {
         let name = &entry.name;
         let (mut previous, mut has_failed) = (Vec::new(), false);
         let mut answers = Vec::new();
+        let mut link_answer = LinkAnswer { addresses: Vec::new(), expiry: Instant::now() };
         // Limits the link lookups for a name without a verified address, whose node may be down for long.
         let (mut link_lookup_time, mut backoff) = (Instant::now(), RETRY_INTERVAL);
         loop {
@@ -154,7 +170,17 @@ impl Resolver {
                 (result.as_ref()).is_ok_and(|answer| self.has_verified_address(answer));
             if !self.has_working_link() {
                 (link_lookup_time, backoff) = (start, RETRY_INTERVAL);
-                self.query_links(name, true, apply_answer).await;
+                let system_answer = result.as_deref().unwrap_or_default();
+                let includes_backups = !link_answer.is_repeated_by(system_answer);
+                let mut addresses = Vec::new();
+                let record_answer = |answer: Vec<SocketAddr>| {
+                    addresses.extend_from_slice(&answer);
+                    apply_answer(answer);
+                };
+                self.query_links(name, includes_backups, record_answer).await;
+                if includes_backups {
+                    link_answer = LinkAnswer { addresses, expiry: start + REFRESH_INTERVAL };
+                }
             } else if !is_verified && link_lookup_time <= start {
                 link_lookup_time = start + backoff;
                 backoff = REFRESH_INTERVAL.min(2 * backoff);

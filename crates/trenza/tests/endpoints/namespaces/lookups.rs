@@ -243,7 +243,6 @@ fn a_verified_name_is_not_refreshed_every_minute_on_a_backup_link() {
 
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "the backup link has repeated its lookup")]
 fn a_backup_link_is_not_asked_again_for_an_answer_that_a_regular_link_gives() {
     expect_one_backup_lookup(false, Duration::from_secs(6));
 }
