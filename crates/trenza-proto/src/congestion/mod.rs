@@ -70,6 +70,8 @@ struct Feedback {
     latest_rtt: Option<f32>,
     /// The part of `latest_rtt` that is known to be queueing or jitter on the way back.
     return_excess: f32,
+    /// The seconds that have just stopped being part of `return_excess`, because they have lasted.
+    return_shift: f32,
     smoothed_rtt: f32,
     min_rtt: f32,
     loss_rate: f32,
@@ -376,6 +378,7 @@ impl Congestion {
             batch: self.flight.take_batch(),
             latest_rtt: has_rtt_sample.then_some(latest_rtt),
             return_excess: rtt.return_excess,
+            return_shift: rtt.return_shift,
             smoothed_rtt,
             min_rtt,
             loss_rate: self.flight.loss_rate,

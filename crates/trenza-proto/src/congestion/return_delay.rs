@@ -11,6 +11,8 @@ use crate::Instant;
 
 /// Over two of these periods, clocks that differ by 100 ppm drift by a millisecond.
 const MINIMUM_PERIOD: f32 = 5.0;
+/// A larger change of the minimum, in seconds, is another route or a lasting queue.
+const MAX_MINIMUM_NOISE: f32 = 0.03;
 
 /// `time` in microseconds, modulo 2^32, as the RECEIVE_TIME frame carries it.
 pub fn encode_timestamp(time: Instant) -> u32 {
@@ -22,6 +24,8 @@ pub(super) struct ReturnDelay {
     /// A return delay with the clock offset, in microseconds. The other values are relative to it.
     reference: u32,
     minimum: WindowedMinimum,
+    /// The change of `minimum` at the latest sample.
+    shift: f32,
 }
 
 impl ReturnDelay {
@@ -46,8 +50,16 @@ impl ReturnDelay {
             self.minimum.update(now, 0.0, MINIMUM_PERIOD);
             return 0.0;
         }
+        let previous_minimum = self.minimum.get().unwrap_or(delay);
         self.minimum.update(now, delay, MINIMUM_PERIOD);
-        self.minimum.get().map_or(0.0, |minimum| delay - minimum)
+        let minimum = self.minimum.get().unwrap_or(delay);
+        self.shift = minimum - previous_minimum;
+        delay - minimum
+    }
+
+    /// The seconds by which the latest sample has moved the minimum, unless jitter or drift explains them.
+    pub fn get_shift(&self) -> f32 {
+        self.shift * f32::from(self.shift.abs() > MAX_MINIMUM_NOISE)
     }
 }
 

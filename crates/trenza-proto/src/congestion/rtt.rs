@@ -19,6 +19,9 @@ pub struct RttEstimator {
     return_delay: ReturnDelay,
     /// The seconds of `latest` that are known to be queueing or jitter on the way back.
     pub(super) return_excess: f32,
+    /// The seconds by which the least delay of the way back has stepped at the latest sample, and in all.
+    pub(super) return_shift: f32,
+    total_return_shift: f32,
 }
 
 impl RttEstimator {
@@ -31,12 +34,14 @@ impl RttEstimator {
             minimum: WindowedMinimum::default(),
             return_delay: ReturnDelay::default(),
             return_excess: 0.0,
+            return_shift: 0.0,
+            total_return_shift: 0.0,
         }
     }
 
     /// Adds a `sample`, for which the peer reported `ack_delay`.
     pub fn update(&mut self, now: Instant, sample: Duration, ack_delay: Duration) {
-        self.return_excess = 0.0;
+        (self.return_excess, self.return_shift) = (0.0, 0.0);
         let is_first = !self.has_sample();
         self.minimum
             .update(now, sample.as_secs_f32(), MINIMUM_PERIOD);
@@ -60,11 +65,21 @@ impl RttEstimator {
         self.return_excess =
             self.return_delay
                 .measure_excess(now, send_time, timestamp, self.latest);
+        self.return_shift = self.return_delay.get_shift();
+        // The limit forgets a step that the delay has gradually taken back.
+        self.total_return_shift = (self.total_return_shift + self.return_shift)
+            .clamp(0.0, self.latest.as_secs_f32() / 2.0);
     }
 
     /// The part of the latest sample that is known to be queueing or jitter on the way back.
     pub(crate) fn get_return_queue(&self) -> Duration {
         Duration::try_from_secs_f32(self.return_excess).unwrap_or_default()
+    }
+
+    /// By how much the way back has become longer, whether recently or for good.
+    pub(crate) fn get_return_rise(&self) -> Duration {
+        Duration::try_from_secs_f32(self.return_excess + self.total_return_shift)
+            .unwrap_or_default()
     }
 
     /// The moving average.

@@ -86,9 +86,10 @@ fn compute_slow_duration(byte_count: u64) -> Duration {
 impl Link {
     /// A packet of `size` bytes is acknowledged after `delay`.
     pub(super) fn update_reservation(&mut self, now: Instant, size: u64, delay: Duration) {
-        let unloaded_rtt = self
-            .least_rtt
-            .saturating_add(self.overload.get_queue_delay(now));
+        // A longer route delays both directions, and a queue in which the feed waits only this one.
+        let route_rise = 2 * self.rtt.get_return_rise();
+        let unloaded_rtt =
+            (self.least_rtt).saturating_add(self.overload.get_queue_delay(now) + route_rise);
         let queue = delay.saturating_sub(unloaded_rtt);
         self.reservation
             .on_acknowledged(now, size, self.congestion.bytes_in_flight(), queue);

@@ -6,13 +6,15 @@ use smallvec::SmallVec;
 
 use super::StallRecovery;
 use crate::Class;
+use crate::link::Link;
 use crate::scheduler::{Choice, Ranking};
 use crate::stall::ProbeTarget;
 use crate::stall::policy::{MAX_FLOW_COUNT, compute_late_stall, compute_path_timeout};
 
 impl StallRecovery<'_> {
     /// The bound follows the fastest working link, even if that is a backup. A late probe also takes
-    /// the next link, since the first may have failed unnoticed.
+    /// the next link, since the first may have failed unnoticed. So does any probe for a late link, whose
+    /// queue may be much longer than its acknowledgments have shown yet.
     pub(super) fn select_paths(
         &self,
         target: ProbeTarget,
@@ -44,11 +46,16 @@ impl StallRecovery<'_> {
                 && link.queue.waiter_count(class) <= MAX_FLOW_COUNT
         });
         let first = due.next();
+        let is_first_late = first
+            .and_then(|choice| self.links.get(choice.link))
+            .is_some_and(Link::is_late);
         let second = due.find(|choice| {
             let Some(link) = self.links.get(choice.link) else {
                 return false;
             };
-            stall >= compute_late_stall(link.get_stall_rtt()) && !link.stall_probes.has_backlog()
+            let is_due = stall >= compute_late_stall(link.get_stall_rtt())
+                || is_first_late && !choice.is_backup;
+            is_due && !link.stall_probes.has_backlog()
         });
         first
             .into_iter()

@@ -145,7 +145,10 @@ impl Resolver {
         let name = &entry.name;
         let (mut previous, mut has_failed) = (Vec::new(), false);
         let mut answers = Vec::new();
-        let mut link_answer = LinkAnswer { addresses: Vec::new(), expiry: Instant::now() };
+        let mut link_answer = LinkAnswer {
+            addresses: Vec::new(),
+            expiry: Instant::now(),
+        };
         // Limits the link lookups for a name without a verified address, whose node may be down for long.
         let (mut link_lookup_time, mut backoff) = (Instant::now(), RETRY_INTERVAL);
         loop {
@@ -177,9 +180,13 @@ impl Resolver {
                     addresses.extend_from_slice(&answer);
                     apply_answer(answer);
                 };
-                self.query_links(name, includes_backups, record_answer).await;
+                self.query_links(name, includes_backups, record_answer)
+                    .await;
                 if includes_backups {
-                    link_answer = LinkAnswer { addresses, expiry: start + REFRESH_INTERVAL };
+                    link_answer = LinkAnswer {
+                        addresses,
+                        expiry: start + REFRESH_INTERVAL,
+                    };
                 }
             } else if !is_verified && link_lookup_time <= start {
                 link_lookup_time = start + backoff;

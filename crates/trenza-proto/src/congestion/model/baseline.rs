@@ -280,6 +280,18 @@ impl Baseline {
         self.pending_count = 0;
     }
 
+    /// Follows a known rise of every sample by `seconds`.
+    pub fn add_delay(&mut self, seconds: f32) {
+        for delay in [
+            &mut self.delay,
+            &mut self.previous_sample,
+            &mut self.pending,
+            &mut self.last_measurement,
+        ] {
+            delay.rtt += seconds;
+        }
+    }
+
     fn get_minimum(&self) -> f32 {
         self.minimum.get().unwrap_or(0.0)
     }

@@ -449,6 +449,11 @@ impl Controller for Model {
         let Some(rtt) = feedback.latest_rtt else {
             return;
         };
+        if feedback.return_shift > 0.0 {
+            // The samples are longer by that much from now on, although nothing has changed on the way ahead.
+            self.baseline.add_delay(feedback.return_shift);
+            self.capacity.restart_interval();
+        }
         let max_rise = if self.competition.is_suspected() {
             f32::INFINITY
         } else {
