@@ -27,3 +27,9 @@ The system's own lookups follow the routing table, as in 6fe6360.
 An independent check, by a model, replaced a gateway in DNS while a vehicle was on its backup link. The vehicle ignored the new address although its only known gateway drained:
 new connections were reset for 39 to 49 s, and a feed stalled 6.5 to 20 s, against 0.8 s before. That is worse than the bytes, so both tests of the kept answer are expected failures.
 Not tried: a lookup at once when a gateway drains.
+
+## An answer that the system repeats
+
+One half is back. While no gateway answers, the backup link is asked once a minute instead of every 2 s, for as long as the system's answer has all the addresses that the links last gave.
+Any other answer, or none, asks it at once. `a_backup_link_is_not_asked_again_for_an_answer_that_a_regular_link_gives` passes.
+A connected vehicle still asks every minute: a lookup that begins with a drain would leave seconds of resets on satellite.

@@ -92,3 +92,23 @@ At e0f8395, six virtual machines ran the same 50 seeds of R1 with `--jobs 5`. No
 
 None of 250 runs of R1-port on five other machines was slow. With `--jobs 10` on the last machine of the table, the emulator lagged and 24 of the library's 50 runs of R1 were slow,
 five of them until the run ended.
+
+## Probes beside a late link
+
+A model traced seed 21 of `cell_rate_fall`. Both modems had a queue, of about 1.3 and 0.8 s, and no acknowledgment had yet shown which was longer. A stream's first probe took only the longer one.
+While the first link is late, a second regular link now gets every probe, unless its own probes have a backlog.
+
+| Variant | Failing seeds of 1 to 60 | Of 61 to 150 |
+| --- | --- | --- |
+| Before | 3 | 2 |
+| **A second link at once** | 1 | 2 |
+| A second link despite its backlog | 1 | Not run |
+| Ranking by the age of the latest delivered packet | 1 | 2, together with the second row |
+
+The gain is small, and may be partly noise. Seeds 9, 83 and 150 fail with and without it. It costs one more small packet for such a probe.
+
+## 75 flows at a cell's edge
+
+In `many_flows_at_a_cell_edge`, 5 Mbit/s fall to 400 kbit/s while the RTT rises to 100 ms. The first 20 stalls of each of three seeds begin in the second of that fall.
+In one trace, about 57 kB had left by the last acknowledgment that looked normal, and 76 kB by its timeout 35 ms later. The bound allows for about 68 kB.
+A sender would have to stop within 17 ms of an acknowledgment, with 10 ms between them and 5% loss. That was not tried, since the table above shows what a shorter margin costs.

@@ -8,7 +8,7 @@ These are the failing seeds from 1 to 120, in simulation:
 | `regressions/cell_rate_fall` | 7 | The same 7 | 4 (9, 21, 42, 83), measured before the last changes |
 | `known_issues/dials_into_a_stalled_modem` | 6 | 3 | **15** |
 
-So seed 21 of the first and seed 12 of the second became expected failures, and six others became regression tests.
+So seed 21 of the first and seed 12 of the second became expected failures, and six others became regression tests. Both pass again, the first since [probes take a second link sooner](rate-falls.md#probes-beside-a-late-link).
 
 **The second was a regression, and has since been [fixed](handshakes-of-expiring-dials.md).** A library program dials 75 connections over 256 kbit/s and 479 ms, while its only modem stalls for 12 s and a gateway crashes twice.
 On the failing seeds, the last one to three connections deliver about a second after the checker's limit, which is 26.5 s after the stall's end. With the new search for a gateway alone, 11 seeds fail, and with the faster return from an outage too, 15.
