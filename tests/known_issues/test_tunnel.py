@@ -7,6 +7,7 @@ from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
+    create_check("tunnel.check_tunnel_feed_beside_new_realtime_flows", "the feed shares its class with the new streams"),
     create_check("tunnel.check_tunnel_uplink_feed_after_agent_restart", "the sender has backed off, and the new agent has none of its segments"),
     create_regression("tunnel.check_tunnel_feed_after_upgrade_in_outage"),
     create_regression("tunnel.check_tunnel_datagram_age_after_upgrade_in_outage"),

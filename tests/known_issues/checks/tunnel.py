@@ -252,6 +252,21 @@ def check_tunnel_requests_opened_in_outage(has_trigger: bool) -> None:
     )
 
 
+def check_tunnel_feed_beside_new_realtime_flows(has_trigger: bool) -> None:
+    """A feed stays within the bound while 300 `realtime` connections open at once on 1 Mbit/s."""
+    link, testbed = Link(30, 1000), TunnelTestbed(gateway_count=2, connector_count=2)
+    agent = testbed.create_vehicle([link])
+    testbed.start_processes()
+    feed = Flow(*require_tunnel_connection(agent), interval_s=0.05)
+    listener = socket.create_server((BACKEND_HOST, REALTIME_PORT), backlog=1024)
+    clients = [create_vehicle_socket(agent) for _ in range(300 if has_trigger else 10)]
+    time.sleep(2)
+    for client in clients:
+        client.setblocking(False)
+        client.connect_ex(listener.getsockname())
+    assert_delivery([feed], link.compute_bound(), 8)
+
+
 def find_primary_index(agent: Daemon) -> int:
     gateways = require_condition(
         lambda: (agent.get_status() or {}).get("gateways"), f"gateway of {agent.name}"
