@@ -14,6 +14,9 @@ use crate::link::PeerId;
 use crate::{DialId, FourTuple, Instant};
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(750);
+/// After this absence, a request follows only each `LONG_REQUEST_INTERVAL`. A dial of 3 s still sends two.
+const LONG_ABSENCE: Duration = Duration::from_secs(120);
+const LONG_REQUEST_INTERVAL: Duration = Duration::from_millis(2500);
 /// Covers an RTT of 3 s.
 const MAX_PENDING_COUNT: usize = 4;
 /// Another QUIC stack ignores echo requests, so it is dialled again after this time.
@@ -22,7 +25,7 @@ const REDIAL_INTERVAL: Duration = Duration::from_secs(1800);
 /// A gateway that has not answered since `dial` started to try it.
 struct Absence {
     dial: DialId,
-    redial_time: Instant,
+    start_time: Instant,
     next_request_time: Instant,
     request_count: usize,
     /// The latest requests, oldest first.
@@ -44,7 +47,7 @@ impl Absences {
     pub(super) fn permits_attempt(&self, core: &Core, dial: DialId, gateway: PeerId) -> bool {
         (self.0.get(&gateway)).is_none_or(|absence| {
             absence.dial == dial
-                || absence.redial_time <= core.context.now
+                || absence.start_time + REDIAL_INTERVAL <= core.context.now
                 || core.is_answering(gateway)
         })
     }
@@ -52,7 +55,7 @@ impl Absences {
     pub(super) fn record_attempt(&mut self, now: Instant, dial: DialId, gateway: PeerId) {
         let absence = Absence {
             dial,
-            redial_time: now + REDIAL_INTERVAL,
+            start_time: now,
             next_request_time: now,
             request_count: 0,
             nonces: Vec::new(),
@@ -78,7 +81,11 @@ impl Absences {
             core.context.rng.random(),
         );
         absence.request_count += 1;
-        absence.next_request_time = now + REQUEST_INTERVAL;
+        absence.next_request_time = now
+            + match now - absence.start_time < LONG_ABSENCE {
+                true => REQUEST_INTERVAL,
+                false => LONG_REQUEST_INTERVAL,
+            };
         if absence.nonces.len() == MAX_PENDING_COUNT {
             absence.nonces.remove(0);
         }
