@@ -82,10 +82,14 @@ impl SpaceManager {
         Ok((self.sparse_reservations).exclude_reservations(statvfs(path)?))
     }
 
-    /// Its holder may be listing all unfinished uploads, so the other tasks leave a thread that waits.
+    /// With sparse reservations, its holder may be listing all unfinished uploads, so the other tasks leave a
+    /// thread that waits. Any other wait is too short to be worth a new thread.
     fn lock_reservations(&self) -> MutexGuard<'_, ()> {
-        (self.reservation_lock.try_lock())
-            .unwrap_or_else(|_| block_in_place(|| self.reservation_lock.lock().unwrap()))
+        let lock = || self.reservation_lock.lock().unwrap();
+        match self.sparse_reservations.is_in_use() {
+            true => (self.reservation_lock.try_lock()).unwrap_or_else(|_| block_in_place(lock)),
+            false => lock(),
+        }
     }
 
     /// Reserves the first `size` bytes of `file`.
