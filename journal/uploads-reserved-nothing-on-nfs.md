@@ -13,6 +13,8 @@
 | Count in each process | Not built: other gateways' uploads would be missing |
 | **Give the file its final length, and subtract all unwritten bytes from the free space** | Chosen. Every node sees the length, and the release of an idle upload's reservation already truncates it |
 
+The same files now take 36 s and 33 s, and none is deleted.
+
 **Cost.** A listing of all unfinished uploads, after each 64th of the unreserved space or each minute with an admission, and twice in 2 s while an upload waits.
 The file system does not enforce such a reservation against other programs, or a gateway of release 0.5.
 
