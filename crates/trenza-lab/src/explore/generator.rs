@@ -203,6 +203,7 @@ impl Generator {
             connection_id_loss_percent: None,
             node_limit: None,
             hedging: None,
+            movable_feeds: Some(true),
             backend_node_count: node_count,
             node_sites: None,
             site_rtt_ms: None,

@@ -204,8 +204,12 @@ impl Client {
         let Some(mut transport) = self.host.endpoint.connection(now, handle) else {
             return false;
         };
-        // Without an operator, a scenario counts every close that no crash explains.
-        transport.set_movable(context.plan.has_operator);
+        // Without an operator, a scenario counts every close that no crash explains, so only feeds may move.
+        if context.plan.has_operator {
+            transport.set_movable(true);
+        } else if context.plan.scenario.movable_feeds == Some(true) {
+            transport.allow_supersession();
+        }
         let node = self.ranking[transport.gateway_index().unwrap_or(0)];
         let flows = connection
             .flows
@@ -220,7 +224,7 @@ impl Client {
         self.host.add_session(handle, index, session);
         self.host
             .feeds
-            .set_primary(context.plan, context.now, connection.flows.clone(), handle);
+            .add_session(context.plan, context.now, connection.flows.clone(), handle);
         connection.handle = Some(handle);
         true
     }

@@ -58,6 +58,8 @@ pub struct Scenario {
     pub node_limit: Option<NodeLimit>,
     /// Replaces the library's default for `realtime` messages.
     pub hedging: Option<HedgingName>,
+    /// Whether the library's feeds leave a superseded connection and replace their routes, as the agent's do.
+    pub movable_feeds: Option<bool>,
     /// Number of backend nodes.
     pub backend_node_count: u16,
     /// The site of each node, in order. Vehicles are not told.

@@ -3,6 +3,11 @@
 //! Invariant: a call reaches a connection only if that has something for it. A vehicle's state has left the
 //! CPU cache between two visits, so needless reads and timers were most of the load generator's cost.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Wake, Waker};
+
 use smallvec::SmallVec;
 use trenza_proto::resumable::{HopStatus, PipeError, Pipes, RouteId};
 use trenza_proto::{
@@ -12,15 +17,18 @@ use trenza_proto::{
 
 use super::Transport;
 use super::feed::convert_result;
+use super::feed_routes::FeedConnection;
 
 pub type Pipe = (ConnectionHandle, StreamId);
 
-pub struct FeedConnection {
-    pub handle: ConnectionHandle,
-    pub route: RouteId,
-    pub pipe_count: usize,
-    /// Nothing else uses it, so it is released with its last pipe.
-    pub is_retired: bool,
+/// Set when the feed's route table asks for a poll.
+#[derive(Default)]
+struct WakeFlag(AtomicBool);
+
+impl Wake for WakeFlag {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
 }
 
 struct PipeState {
@@ -33,14 +41,32 @@ struct PipeState {
 }
 
 /// What a feed's driver knows about its pipes between two polls.
-#[derive(Default)]
 pub struct PipeStates {
     states: SmallVec<[PipeState; 2]>,
     /// See [`Pipes::defer_hop_check`].
     hop_check_time: Option<Instant>,
+    wake_flag: Arc<WakeFlag>,
+    waker: Waker,
+}
+
+impl Default for PipeStates {
+    fn default() -> Self {
+        let wake_flag = Arc::<WakeFlag>::default();
+        Self {
+            states: SmallVec::new(),
+            hop_check_time: None,
+            waker: Arc::clone(&wake_flag).into(),
+            wake_flag,
+        }
+    }
 }
 
 impl PipeStates {
+    /// Whether the feed's route table has asked for a poll since the previous call.
+    pub fn take_wake_request(&self) -> bool {
+        self.wake_flag.0.load(Relaxed) && self.wake_flag.0.swap(false, Relaxed)
+    }
+
     /// Returns whether `event` of the connection `handle` concerns one of the pipes.
     pub fn handle_event(&mut self, handle: ConnectionHandle, event: &ConnectionEvent) -> bool {
         let stream_id = find_stream_id(event);
@@ -88,6 +114,8 @@ pub struct EndpointPipes<'a> {
     endpoint: &'a mut Endpoint,
     connections: &'a mut [FeedConnection],
     states: &'a mut PipeStates,
+    /// The argument of a call of [`Pipes::replace_route`].
+    pub replaced_route: Option<RouteId>,
 }
 
 impl<'a> EndpointPipes<'a> {
@@ -103,6 +131,7 @@ impl<'a> EndpointPipes<'a> {
             endpoint,
             connections,
             states,
+            replaced_route: None,
         }
     }
 
@@ -110,16 +139,6 @@ impl<'a> EndpointPipes<'a> {
         self.endpoint
             .connection(self.now, handle)
             .ok_or(PipeError::Closed)
-    }
-
-    /// Whether the routes lead to different gateways.
-    pub fn is_independent(&mut self, first: Option<RouteId>, second: Option<RouteId>) -> bool {
-        let [first, second] = [first, second].map(|route| {
-            let mut connections = self.connections.iter();
-            let handle = connections.find(|each| Some(each.route) == route)?.handle;
-            self.endpoint.find_gateway(handle)
-        });
-        first != second
     }
 }
 
@@ -175,6 +194,14 @@ impl Pipes<Pipe> for EndpointPipes<'_> {
 
     fn replace_standby(&mut self) {
         self.endpoint.replace_standby(self.now);
+    }
+
+    fn replace_route(&mut self, route: RouteId) {
+        self.replaced_route = Some(route);
+    }
+
+    fn waker(&self) -> &Waker {
+        &self.states.waker
     }
 
     fn keep_standby(&mut self) {

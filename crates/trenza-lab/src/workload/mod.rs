@@ -8,6 +8,7 @@
 pub(crate) mod content;
 mod feed;
 mod feed_pipes;
+mod feed_routes;
 mod framing;
 pub(crate) mod receipts;
 mod receiver;

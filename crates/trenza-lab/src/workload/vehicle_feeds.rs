@@ -1,30 +1,29 @@
-//! A vehicle's feeds, and the connections through which they are attached.
+//! A vehicle's feeds, and when each is polled.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use trenza_proto::resumable::{Budget, RouteId, Routes};
-use trenza_proto::{ConnectionEvent, ConnectionHandle, DialId, Endpoint, Event, Instant};
+use trenza_proto::resumable::{Budget, RouteTable};
+use trenza_proto::{ConnectionHandle, Endpoint, Event, Instant};
 
 use super::Context;
 use super::feed::{Feed, UNKNOWN_ATTEMPT};
-use super::feed_pipes::{EndpointPipes, FeedConnection, Pipe, PipeStates, find_stream_id};
+use super::feed_pipes::{EndpointPipes, Pipe, PipeStates, find_stream_id};
+use super::feed_routes::{FeedRoutes, RouteChange};
 use crate::plan::{FlowId, Plan};
 use crate::time::{NEVER, Time};
 
 #[derive(Default)]
 pub struct Feeds {
     entries: Vec<Entry>,
-    connections: Vec<FeedConnection>,
-    route_count: u64,
-    standby: Option<RouteId>,
-    standby_dial: Option<DialId>,
+    routes: FeedRoutes,
     budget: Arc<Budget>,
 }
 
 struct Entry {
     feed: Feed<Pipe>,
-    primary: Option<RouteId>,
+    /// The feeds of one kind on one connection share it, like the streams of one forward.
+    table: Arc<RouteTable>,
     pipes: PipeStates,
     timeout: Time,
     /// The time of the feed's deferred check of its hops, while that is needed.
@@ -50,105 +49,75 @@ impl Feeds {
         self.budget.stats().hedged_bytes
     }
 
-    /// Makes `handle` the primary connection of those of `flows` that are feeds.
-    pub fn set_primary(
+    /// Offers `handle`, the new connection of `flows`, to those of them that are feeds.
+    pub fn add_session(
         &mut self,
         plan: &Plan,
         now: Time,
         flows: Range<FlowId>,
         handle: ConnectionHandle,
     ) {
-        let mut route = None;
+        let mut group_id = None;
         for flow in flows
             .map(|flow| plan.get_flow(flow))
             .filter(|flow| flow.is_feed())
         {
-            let primary = Some(*route.get_or_insert_with(|| self.add_connection(handle)));
-            match self
-                .entries
-                .iter_mut()
-                .find(|entry| entry.feed.flow.id == flow.id)
-            {
-                Some(entry) => (entry.primary, entry.timeout) = (primary, 0),
-                None => {
-                    let feed = Feed::open(plan, now, flow, Arc::clone(&self.budget));
-                    self.entries.push(Entry {
-                        feed,
-                        primary,
-                        pipes: PipeStates::default(),
-                        timeout: 0,
-                        hop_check_time: NEVER,
-                    });
-                }
+            group_id = Some(flow.connection);
+            if self.entries.iter().any(|each| each.feed.flow.id == flow.id) {
+                continue;
             }
+            let sibling = self.entries.iter().find(|Entry { feed, .. }| {
+                feed.flow.connection == flow.connection && feed.flow.class() == flow.class()
+            });
+            let table = sibling.map_or_else(Arc::default, |each| Arc::clone(&each.table));
+            let mut feed = Feed::open(plan, now, flow, Arc::clone(&self.budget));
+            feed.stream.set_route_table(Arc::clone(&table));
+            self.entries.push(Entry {
+                feed,
+                table,
+                pipes: PipeStates::default(),
+                timeout: 0,
+                hop_check_time: NEVER,
+            });
+        }
+        if let Some(id) = group_id {
+            self.routes.is_movable = plan.scenario.movable_feeds == Some(true);
+            self.routes.add_session(id, handle);
+            self.wake_feeds(group_id);
         }
     }
 
-    /// Releases a connection once no feed is attached through it.
+    /// Releases the connection of a session that has ended, once no feed is attached through it.
     pub fn retire_connection(
         &mut self,
         now: Instant,
         endpoint: &mut Endpoint,
         handle: ConnectionHandle,
     ) {
-        let Some(connection) = self
-            .connections
-            .iter_mut()
-            .find(|connection| connection.handle == handle)
-        else {
-            return endpoint.release_connection(now, handle);
-        };
-        connection.is_retired = true;
-        self.standby.take_if(|route| *route == connection.route);
-        for entry in &mut self.entries {
-            entry.primary.take_if(|route| *route == connection.route);
-            entry.timeout = 0;
+        match self.routes.remove_session(handle) {
+            true => self.wake_feeds(None),
+            false => endpoint.release_connection(now, handle),
         }
     }
 
     /// Returns whether the event concerns only the feeds.
     pub fn handle_event(&mut self, now: Instant, endpoint: &mut Endpoint, event: &Event) -> bool {
-        let (handle, event) = match event {
-            Event::Connected { dial, connection } if self.standby_dial == Some(*dial) => {
-                (self.standby, self.standby_dial) = (Some(self.add_connection(*connection)), None);
-                self.entries.iter_mut().for_each(|entry| entry.timeout = 0);
-                return true;
+        if let Event::Connection(handle, event) = event {
+            let mut has_pipe = false;
+            for entry in &mut self.entries {
+                if entry.pipes.handle_event(*handle, event) {
+                    (entry.timeout, has_pipe) = (0, true);
+                }
             }
-            Event::Connection(handle, event) => (*handle, event),
-            _ => return false,
-        };
-        let mut has_pipe = false;
-        for entry in &mut self.entries {
-            if entry.pipes.handle_event(handle, event) {
-                (entry.timeout, has_pipe) = (0, true);
+            if find_stream_id(event).is_some() {
+                return has_pipe;
             }
         }
-        if find_stream_id(event).is_some() {
-            return has_pipe;
+        let (change, is_exclusive) = self.routes.handle_event(now, endpoint, event);
+        if let RouteChange::Routes(group_id) = change {
+            self.wake_feeds(group_id);
         }
-        if let Some(connection) = self
-            .connections
-            .iter()
-            .find(|connection| connection.handle == handle)
-        {
-            let is_standby = self.standby == Some(connection.route);
-            let is_affected = |entry: &&mut Entry| {
-                is_standby || connection.is_retired || entry.primary == Some(connection.route)
-            };
-            self.entries
-                .iter_mut()
-                .filter(is_affected)
-                .for_each(|entry| entry.timeout = 0);
-            if is_standby
-                && matches!(
-                    event,
-                    ConnectionEvent::Draining | ConnectionEvent::Closed(_)
-                )
-            {
-                self.retire_connection(now, endpoint, handle);
-            }
-        }
-        false
+        is_exclusive
     }
 
     /// Polls the feeds that are due, and returns whether there was one.
@@ -157,35 +126,31 @@ impl Feeds {
             return false;
         }
         let now = Instant::from_nanos(context.now);
-        if self.standby.is_none() && self.standby_dial.is_none() {
-            self.standby_dial = Some(endpoint.connect_standby(now));
-        }
         for entry in &mut self.entries {
             if entry.next_timeout() > context.now {
                 continue;
             }
-            let mut pipes =
-                EndpointPipes::new(now, endpoint, &mut self.connections, &mut entry.pipes);
-            let standby = self
-                .standby
-                .filter(|_| pipes.is_independent(self.standby, entry.primary));
-            entry.feed.stream.set_routes(Routes {
-                primary: entry.primary,
-                standby,
-            });
+            let group_id = entry.feed.flow.connection;
+            (entry.feed.stream).set_routes(self.routes.update_routes(now, endpoint, group_id));
+            let connections = &mut self.routes.connections;
+            let mut pipes = EndpointPipes::new(now, endpoint, connections, &mut entry.pipes);
             entry.timeout = entry.feed.poll(context, UNKNOWN_ATTEMPT, &mut pipes);
             entry.hop_check_time = NEVER;
+            if let Some(route) = pipes.replaced_route {
+                self.routes.replace_route(now, endpoint, group_id, route);
+            }
             if let Some(error) = entry.feed.stream.error() {
                 entry
                     .feed
                     .report_error(context, UNKNOWN_ATTEMPT, error.to_string());
             }
         }
-        for unused in self.connections.extract_if(.., |connection| {
-            connection.is_retired && connection.pipe_count == 0
-        }) {
-            endpoint.release_connection(now, unused.handle);
+        for entry in &mut self.entries {
+            if entry.pipes.take_wake_request() {
+                entry.timeout = 0;
+            }
         }
+        self.routes.release_connections(now, endpoint);
         true
     }
 
@@ -200,15 +165,12 @@ impl Feeds {
         }
     }
 
-    fn add_connection(&mut self, handle: ConnectionHandle) -> RouteId {
-        self.route_count += 1;
-        let route = RouteId(self.route_count);
-        self.connections.push(FeedConnection {
-            handle,
-            route,
-            pipe_count: 0,
-            is_retired: false,
-        });
-        route
+    /// Makes the feeds of the group `group_id` due, or all feeds.
+    fn wake_feeds(&mut self, group_id: Option<FlowId>) {
+        for entry in &mut self.entries {
+            if group_id.is_none_or(|id| id == entry.feed.flow.connection) {
+                entry.timeout = 0;
+            }
+        }
     }
 }
