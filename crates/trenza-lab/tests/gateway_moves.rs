@@ -52,16 +52,22 @@ fn feeds_stay_under_250_ms_when_a_site_crashes() {
 }
 
 #[test]
-fn an_upgrade_keeps_the_feeds_of_a_saturated_modem_under_700_ms() {
-    assert!(*UPGRADE_AGE_MS < 700.0, "{} ms", *UPGRADE_AGE_MS);
-}
-
-#[test]
-#[should_panic(expected = "exceeds the goal")]
-fn known_issue_an_upgrade_keeps_the_feeds_of_a_saturated_modem_under_400_ms() {
+fn an_upgrade_keeps_the_feeds_of_a_saturated_modem_under_400_ms() {
     assert!(
         *UPGRADE_AGE_MS <= 400.0,
         "{} ms exceeds the goal",
         *UPGRADE_AGE_MS
+    );
+}
+
+/// With a repetition of each chunk in spite of a backlog, the age before the upgrades was 500 ms.
+#[test]
+fn feeds_that_nearly_fill_a_cell_keep_no_backlog_and_do_not_stall_in_upgrades() {
+    let report = simulate_file("full_cell_upgrade.toml", 1.0, |_| {});
+    let mut outcomes = report.checks.iter();
+    let steady_age = outcomes.find(|outcome| outcome.check.window_s.is_some());
+    assert!(
+        report.is_success() && steady_age.unwrap().passed,
+        "{report}"
     );
 }

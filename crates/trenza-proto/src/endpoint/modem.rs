@@ -18,6 +18,8 @@ use crate::{Class, Instant, InterfaceId, Side};
 const ACTIVITY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A link that waits for a higher class sends one packet in the time of this many, as within one link.
 const MIN_SHARE_DIVISOR: u64 = 16;
+/// Feeds that leave less of a link's rate suspend that share.
+const MIN_SPARE_SHARE: f32 = 0.25;
 const MAX_WAIT: Duration = Duration::from_millis(500);
 /// How soon a link asks again whether the other still has data.
 const RETRY_DELAY: Duration = Duration::from_millis(1);
@@ -36,6 +38,15 @@ pub(super) struct ModemArbiter(SmallVec<[Sender; 4]>);
 
 fn find_first_class(link: &Link) -> Option<Class> {
     (Class::ALL.into_iter()).find(|class| link.queue.waiter_count(*class) > 0)
+}
+
+/// Whether a class above `class` waits on `link` for the little that feeds leave. A minimum share for `class`
+/// would take all of that, and keep the handshakes of a move from ending.
+fn has_starved_class(link: &Link, now: Instant, class: Class) -> bool {
+    let rate = link.congestion.rate();
+    (Class::ALL[..class.index()].iter().skip(1)).any(|other| link.queue.waiter_count(*other) > 0)
+        && (link.queue).compute_available_rate(now, Class::Standard, rate)
+            < MIN_SPARE_SHARE * rate as f32
 }
 
 impl ModemArbiter {
@@ -115,7 +126,9 @@ impl ModemArbiter {
             if drain_time != Instant::NEVER {
                 time = time.max(drain_time.min(sender.last_turn + MAX_WAIT));
             }
-            if (first, sibling.last_turn) < (class, sender.last_turn) {
+            if has_starved_class(link, now, class) {
+                time = time.max(now + RETRY_DELAY);
+            } else if (first, sibling.last_turn) < (class, sender.last_turn) {
                 time = time.max(turn_time);
             }
         }

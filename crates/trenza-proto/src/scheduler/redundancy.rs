@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::{Choice, MIN_FEED_BACKLOG, Ranking, Scheduler};
 use crate::context::EndpointContext;
-use crate::link::{Link, LinkHealth, LinkId, Links};
+use crate::link::{BASE_MTU, Link, LinkHealth, LinkId, Links};
 use crate::packet::Packet;
 use crate::packet_space::SentFrame;
 use crate::rate_limit::RateLimit;
@@ -98,6 +98,13 @@ impl Scheduler<'_> {
             && self.streams.backlog(Class::Realtime) <= MIN_FEED_BACKLOG
     }
 
+    /// Whether `realtime` bytes wait for `link` beyond the next packet. A repetition would delay them, and feeds
+    /// that nearly fill the link would never lose their backlog.
+    fn has_waiting_feed(&self, link: &Link) -> bool {
+        self.streams.backlog(Class::Realtime) > BASE_MTU.into()
+            || link.queue.waiter_count(Class::Realtime) > 1
+    }
+
     /// How many earlier chunks the next realtime frame repeats.
     pub(super) fn select_repeat_count(
         &self,
@@ -114,7 +121,7 @@ impl Scheduler<'_> {
         let Some(link) = context
             .links
             .get(best.link)
-            .filter(|link| has_room_for_repetition(link))
+            .filter(|link| has_room_for_repetition(link) && !self.has_waiting_feed(link))
         else {
             return 0;
         };
