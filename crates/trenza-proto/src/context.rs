@@ -25,7 +25,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(200);
 
 /// Something about one connection that concerns the endpoint or its other connections.
 pub(crate) enum EndpointEvent {
-    /// Client: the server confirmed the handshake.
+    /// Client: TLS has authenticated the server, or the server has confirmed the handshake.
     Confirmed,
     Closed,
     /// Client: the gateway is draining or full, so dials should go elsewhere.

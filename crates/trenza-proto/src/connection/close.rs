@@ -17,7 +17,8 @@ const MAX_CLOSING_PERIOD: Duration = Duration::from_secs(5);
 impl Connection {
     /// Ends the connection with `error`, and tells the peer unless it knows or cannot be told.
     pub(crate) fn close(&mut self, context: &mut EndpointContext, error: ConnectionError) {
-        let frame = CloseFrame::for_error(&error, matches!(self.phase, Phase::Authenticated));
+        let is_unconfirmed = self.handshake.is_some() && !matches!(self.phase, Phase::Handshaking);
+        let frame = CloseFrame::for_error(&error, is_unconfirmed);
         self.enter_closed_phase(context, error, frame);
     }
 

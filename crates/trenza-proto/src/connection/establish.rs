@@ -45,13 +45,30 @@ impl Connection {
         }
     }
 
+    /// Client: whether HANDSHAKE_DONE has arrived (RFC 9001 section 4.1.2).
+    pub(crate) fn is_confirmed(&self) -> bool {
+        self.peer.has_confirmed
+    }
+
     pub(super) fn handle_handshake_done(&mut self, context: &mut EndpointContext) {
-        if matches!(self.phase, Phase::Authenticated) {
-            self.peer.has_confirmed = true;
-            context
-                .endpoint_events
-                .push_back((self.handle, EndpointEvent::Confirmed));
+        match self.phase {
+            Phase::Authenticated => {
+                self.peer.has_confirmed = true;
+                (context.endpoint_events).push_back((self.handle, EndpointEvent::Confirmed));
+            }
+            Phase::Established if !self.peer.has_confirmed => {
+                self.peer.has_confirmed = true;
+                self.drop_handshake(context);
+            }
+            _ => {}
         }
+    }
+
+    /// Until then, the connection has only the handshake's path (RFC 9000 section 9).
+    fn drop_handshake(&mut self, context: &mut EndpointContext) {
+        self.release_handshake_flight(context, true);
+        self.handshake = None;
+        self.paths.request_update();
     }
 
     /// Completes the connection once the endpoint has registered it with its peer.
@@ -78,11 +95,11 @@ impl Connection {
             tls.expiry = context.now + TICKET_WAIT;
         }
         self.identity = Some(identity);
-        self.release_handshake_flight(context, true);
-        self.handshake = None;
+        if context.side == Side::Server || self.is_confirmed() {
+            self.drop_handshake(context);
+        }
         self.phase = Phase::Established;
         self.liveness.on_packet_received(context.now);
-        self.paths.request_update();
         self.drop_finished_tls(context);
         context.stats.handshakes += 1;
         // Our clients race handshakes, and send INSTANCE only on the winner.

@@ -1,7 +1,7 @@
 //! Passes the frames of Initial and Handshake packets, and later CRYPTO frames, to TLS.
 
 use super::{Connection, Phase};
-use crate::context::EndpointContext;
+use crate::context::{EndpointContext, EndpointEvent};
 use crate::crypto::{Level, OpenError};
 use crate::handshake::reassemble_crypto;
 use crate::qlog::PacketId;
@@ -138,6 +138,7 @@ impl Connection {
         self.phase = Phase::Authenticated;
         if context.side == Side::Client {
             self.attach_first_path(context);
+            (context.endpoint_events).push_back((self.handle, EndpointEvent::Confirmed));
         }
         Ok(())
     }

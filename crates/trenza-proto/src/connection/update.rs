@@ -69,7 +69,7 @@ impl Connection {
         }
         self.paths.refresh_window_rtt(&context.links);
         self.paths.refresh_link_count(&context.links);
-        if self.is_established() {
+        if self.is_established() && self.handshake.is_none() {
             self.borrow_acknowledger().repeat_lost_acks(context);
             self.borrow_path_manager().update_path_set(context);
         }

@@ -10,7 +10,7 @@ use super::directory::{Directory, Gateways};
 use super::failover::{EarlyEvidence, EchoBudget, EchoProber, FailoverMonitor, Search};
 use super::notification::Notification;
 use super::rebalance::Rebalancing;
-use super::standby::Standby;
+use super::standby::{Reserve, Standby};
 use super::temporary::TemporaryConnections;
 use super::{ClientConfig, Core, Endpoint, Role};
 use crate::connection::Connection;
@@ -73,6 +73,7 @@ pub(super) struct Client {
     pub(super) gateways: Vec<Gateway>,
     pub(super) dials: Dials,
     pub(super) standby: Standby,
+    pub(super) reserve: Reserve,
     pub(super) activity: ActivityMeter,
     pub(super) search: Search,
     pub(super) echo_prober: Option<EchoProber>,
@@ -93,6 +94,7 @@ impl Client {
             gateways: Vec::new(),
             dials: Dials::default(),
             standby: Standby::default(),
+            reserve: Reserve::default(),
             activity: ActivityMeter::default(),
             search: Search::default(),
             echo_prober: None,

@@ -4,10 +4,13 @@
 //! coverage, and the first step of a move to a better-ranked gateway. A client whose application
 //! does not ask for it has one only for these two uses, which saves the gateways its memory.
 
+mod reserve;
+
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+pub(super) use self::reserve::Reserve;
 use super::client::Client;
 use super::dial::{Purpose, Targets};
 use super::directory::Gateways;
@@ -19,6 +22,9 @@ pub(super) const STANDBY_DIAL_DURATION: Duration = Duration::from_secs(3);
 /// The delay between two dials is this fraction of the time without a lasting standby, within the range.
 const REDIAL_DIVISOR: u32 = 16;
 const REDIAL_DELAY: RangeInclusive<Duration> = Duration::from_millis(200)..=Duration::from_secs(60);
+/// A draining gateway refuses a dial within one round trip. It gets an Initial packet no more often than a
+/// dead one, since those of a whole cell would otherwise take the rate that the moving feeds need.
+const FAILED_DIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The delay is this many times longer if the Initial packets would use a backup link.
 pub(super) const BACKUP_REDIAL_FACTOR: u32 = 16;
 /// A standby connection that has lasted this long resets the delay.
@@ -42,6 +48,7 @@ pub(super) struct Standby {
     dial: Option<DialId>,
     last_dial_start: Instant,
     last_dial_end: Instant,
+    has_dial_failed: bool,
     /// When the first dial since the last stable standby connection started.
     first_dial_time: Option<Instant>,
     /// The first and the latest of a series of calls of [`Endpoint::replace_standby`].
@@ -55,6 +62,13 @@ pub(super) struct Standby {
 impl Standby {
     pub(super) fn gateway(&self) -> Option<PeerId> {
         self.current.map(|current| current.gateway)
+    }
+
+    /// The standby's gateway, if the application holds that connection.
+    fn find_held_gateway(&self, core: &Core) -> Option<PeerId> {
+        let current = self.current?;
+        let connection = core.connections.get(current.handle)?;
+        connection.registration.is_held.then_some(current.gateway)
     }
 
     /// Whether the client has a standby connection, or its application waits for one.
@@ -83,10 +97,11 @@ impl Standby {
         };
         let delay = ((self.last_dial_end - first_dial_time) / REDIAL_DIVISOR)
             .clamp(*REDIAL_DELAY.start(), *REDIAL_DELAY.end());
-        match has_regular_link {
+        let time = match has_regular_link {
             true => self.last_dial_end + delay,
             false => self.last_dial_end + delay * BACKUP_REDIAL_FACTOR,
-        }
+        };
+        time.max(self.last_dial_start + FAILED_DIAL_INTERVAL * u32::from(self.has_dial_failed))
     }
 }
 
@@ -95,12 +110,13 @@ impl Client {
     pub(super) fn advance_standby(&mut self, core: &mut Core) -> Instant {
         let (now, standby) = (core.context.now, &mut self.standby);
         if (standby.dial.take_if(|dial| !self.dials.is_active(*dial))).is_some() {
-            standby.last_dial_end = now;
+            (standby.last_dial_end, standby.has_dial_failed) = (now, standby.current.is_none());
         }
         let is_required = !standby.requests.is_empty();
         if !self.is_standby_useful(core, is_required) {
             self.retire_standby(core);
         }
+        let reserve_deadline = self.advance_reserve(core);
         if let Some(current) = self.standby.current {
             if let Some(&request) = self.standby.requests.front()
                 && let Some(connection) = core.connections.modify(current.handle)
@@ -112,14 +128,15 @@ impl Client {
             if self.is_gateway_silent(core, current.gateway) {
                 self.replace_standby(core, false);
             }
-            return Instant::NEVER;
+            return reserve_deadline;
         }
         // The application's own `realtime` handshakes go first.
         let may_dial = is_required
             && self.standby.dial.is_none()
+            && !self.has_reserve_dial()
             && !self.dials.has_dials_to_primary(Class::Realtime);
         let Some(primary) = self.find_answering_primary(core).filter(|_| may_dial) else {
-            return Instant::NEVER;
+            return reserve_deadline;
         };
         let dial_time = (self.standby).get_next_dial_time(core.has_regular_link(primary));
         if dial_time > now {
@@ -243,7 +260,9 @@ impl Client {
                 tried_site.is_some_and(|standby| self.directory.is_same_site(standby, *id)),
             )
         });
-        self.dial_standby(now, gateways);
+        if !(gateways.first()).is_some_and(|gateway| self.demand_reserve(*gateway)) {
+            self.dial_standby(now, gateways);
+        }
     }
 
     fn demote_gateway(&mut self, core: &mut Core, gateway: PeerId) {

@@ -91,6 +91,7 @@ impl Client {
             return false;
         };
         if entry.is_spare
+            && connection.is_confirmed()
             && connection.is_peer_alive_since(now - MAX_SPARE_SILENCE)
             && self.directory.primary() == Some(gateway)
             && !connection.is_draining()

@@ -169,13 +169,35 @@ impl Client {
         }
     }
 
-    /// The first attempt whose handshake is confirmed wins: only then can it leave its link.
+    /// Whether the attempt `handle` may win before its handshake is confirmed, which saves a round trip. It can
+    /// then neither leave its link nor outlast an outage, so it must become the standby of streams without a route.
+    fn may_skip_confirmation(
+        &self,
+        core: &Core,
+        handle: ConnectionHandle,
+        gateway: PeerId,
+    ) -> bool {
+        let dial = (self.dials.find_by_attempt(handle)).map(|index| &self.dials.active[index]);
+        let is_awaited = match dial.map(|dial| dial.purpose) {
+            Some(Purpose::Search) => self.search.has_started(),
+            Some(Purpose::Standby) => self.find_standby_silence(core).is_some(),
+            _ => false,
+        };
+        is_awaited && self.standby.is_required() && !self.directory.is_primary_node(gateway)
+    }
+
+    /// The first attempt whose handshake is confirmed wins, since only then can it leave its link.
     pub(in crate::endpoint) fn complete_dial(
         &mut self,
         core: &mut Core,
         handle: ConnectionHandle,
         gateway: PeerId,
     ) {
+        if !(core.connections.get(handle)).is_some_and(Connection::is_confirmed)
+            && !self.may_skip_confirmation(core, handle, gateway)
+        {
+            return;
+        }
         let chain = core
             .connections
             .get(handle)
@@ -231,7 +253,10 @@ impl Client {
             self.update_primary(core, &dial, winner);
         }
         match dial.purpose {
-            Purpose::Standby | Purpose::Search => self.install_standby(core, handle, gateway),
+            Purpose::Standby | Purpose::Search => {
+                let origin = (dial.id, dial.purpose);
+                self.install_route(core, origin, winner.start_time, handle, gateway)
+            }
             Purpose::Placement => self.place_connection(core, handle, gateway),
             Purpose::Notification | Purpose::AddressCheck(_) => {
                 self.temporary.add_notification(now, handle)

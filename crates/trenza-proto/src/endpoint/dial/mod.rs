@@ -148,6 +148,13 @@ impl Dials {
         id
     }
 
+    /// Gives the active dial `id` another `deadline` and other `targets`, and keeps its attempts.
+    pub(super) fn extend(&mut self, id: DialId, deadline: Instant, targets: Targets) {
+        if let Some(dial) = self.active.iter_mut().find(|dial| dial.id == id) {
+            (dial.deadline, dial.targets) = (deadline, targets);
+        }
+    }
+
     pub(super) fn cancel(&mut self, core: &mut Core, id: DialId) {
         self.waiting
             .iter_mut()
@@ -207,15 +214,6 @@ impl Dials {
         self.active
             .iter()
             .any(|dial| dial.id == id && dial.get_progress_deadline(core) > core.context.now)
-    }
-
-    /// The gateways that have answered one of the dial's handshakes.
-    pub(super) fn list_answering_gateways(&self, core: &Core, id: DialId) -> Gateways {
-        let dial = self.active.iter().find(|dial| dial.id == id);
-        (dial.into_iter().flat_map(|dial| &dial.attempts))
-            .filter(|attempt| attempt.find_last_progress(core).is_some())
-            .map(|attempt| attempt.gateway)
-            .collect()
     }
 
     /// Whether an address that may belong to a silent gateway is answering a handshake on `interface`.

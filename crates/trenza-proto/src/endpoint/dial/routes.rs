@@ -28,6 +28,15 @@ enum Stage {
 const MAX_EAGER_ATTEMPT_COUNT: usize = 4;
 
 impl Dial {
+    /// Whether a search's attempts are all on links so slow that a handshake with `rtt` would probably end first.
+    fn is_overtaken(&self, core: &Core, rtt: Duration) -> bool {
+        let mut handshakes = (self.attempts.iter())
+            .filter_map(|attempt| core.connections.get(attempt.handle)?.handshake());
+        self.purpose == Purpose::Search
+            && self.attempts.len() < MAX_EAGER_ATTEMPT_COUNT
+            && handshakes.all(|handshake| handshake.rtt().smoothed() > 2 * rtt)
+    }
+
     /// Whether a reply to `request` shows that the dial's attempts should have come further.
     fn needs_competitor(&self, core: &Core, request: EchoRequest) -> bool {
         let (now, mut attempts) = (core.context.now, self.attempts.iter());
@@ -106,22 +115,24 @@ impl Client {
         gateways
     }
 
+    /// Whether `dial` tries no gateway after `gateway`. One lost or queued Initial packet does not move it,
+    /// because connections to one gateway share the state of their links.
+    fn retains_dial(&self, core: &Core, dial: &Dial, gateway: PeerId) -> bool {
+        dial.purpose == Purpose::Application
+            && core.is_answering(gateway)
+            && !dial.is_demoted(core.context.now, gateway)
+            && !self.is_class_unserved(core, gateway, dial.class)
+    }
+
     /// Starts the next attempts of a dial. Returns how long to wait for them.
     pub(super) fn start_next_stage(&mut self, core: &mut Core, position: usize) -> Duration {
         let gateways = self.list_present_targets(core, position).into_iter();
         let dial = &self.dials.active[position];
         let mut candidates =
             gateways.map(|gateway| (gateway, self.list_routes(core, dial, gateway)));
-        // One lost Initial packet does not move the dial to another gateway, because connections to one
-        // gateway share the state of their links.
-        let is_answering = |gateway: PeerId| {
-            dial.purpose == Purpose::Application
-                && core.is_answering(gateway)
-                && !dial.is_demoted(core.context.now, gateway)
-                && !self.is_class_unserved(core, gateway, dial.class)
-        };
-        let next =
-            candidates.find(|(gateway, routes)| !routes.is_empty() || is_answering(*gateway));
+        let next = candidates.find(|(gateway, routes)| {
+            !routes.is_empty() || self.retains_dial(core, dial, *gateway)
+        });
         let Some((gateway, routes)) = next.filter(|(_, routes)| !routes.is_empty()) else {
             return STAGE_DELAY;
         };
@@ -154,7 +165,17 @@ impl Client {
         let (now, mut has_dialled) = (core.context.now, false);
         let classes = self.config.interfaces[usize::from(request.route.interface.0)].classes;
         for position in 0..self.dials.active.len() {
+            let dial = &self.dials.active[position];
+            // The request was then sent for the standby.
+            if !self.search.has_started()
+                && (self.list_targets(core, dial).into_iter())
+                    .take_while(|gateway| *gateway != request.gateway)
+                    .any(|gateway| self.retains_dial(core, dial, gateway))
+            {
+                continue;
+            }
             let dial = &mut self.dials.active[position];
+            let is_overtaken = dial.is_overtaken(core, rtt);
             let is_retry =
                 |attempt: &Attempt| attempt.gateway == request.gateway && attempt.follows_echo;
             // The primary or the standby that this dial excludes may have changed since its start.
@@ -169,8 +190,8 @@ impl Client {
                 dial.purpose,
                 Purpose::Application | Purpose::Search | Purpose::Standby | Purpose::Placement
             ) && dial.may_try(now, &self.directory, request.gateway)
-                && dial.needs_competitor(core, request)
-                && !dial.attempts.iter().any(is_retry)
+                && (is_overtaken
+                    || dial.needs_competitor(core, request) && !dial.attempts.iter().any(is_retry))
                 && (dial.purpose != Purpose::Application || classes.contains(dial.class))
             {
                 dial.next_attempt_time = now + 2 * rtt + PROGRESS_MARGIN;
@@ -184,18 +205,18 @@ impl Client {
         has_dialled
     }
 
-    /// Dials `gateway` only on `route`, on which it has replied after `rtt`.
+    /// Dials `gateway` only on `route`, on which it may have replied after `echo_rtt`.
     pub(in crate::endpoint) fn dial_route(
         &mut self,
         core: &mut Core,
         gateway: PeerId,
         route: FourTuple,
-        rtt: Duration,
+        echo_rtt: Option<Duration>,
     ) -> DialId {
         let deadline = core.context.now + STANDBY_DIAL_DURATION;
         let targets = Targets::Only([gateway].into_iter().collect());
         let id = (self.dials).add(Class::Realtime, deadline, Purpose::Search, targets);
-        self.add_attempt(core, self.dials.active.len() - 1, gateway, route, Some(rtt));
+        self.add_attempt(core, self.dials.active.len() - 1, gateway, route, echo_rtt);
         id
     }
 

@@ -80,8 +80,10 @@ pub(in crate::endpoint) struct EchoProber {
     requests: VecDeque<EchoRequest>,
     /// The first reply of each gateway that no handshake has followed yet.
     replies: Vec<Reply>,
-    /// Only replies to later requests count, since they show that those handshakes had their chance.
+    /// Only replies to later requests count, since they show that those handshakes had their chance, and those
+    /// within half of the RTT that caused that dial.
     last_dial_time: Instant,
+    last_dial_rtt: Duration,
     /// The dial to a connected gateway that may have restarted.
     restart_dial: Option<DialId>,
 }
@@ -150,6 +152,15 @@ impl Client {
         }
         let mut gateways = self.directory.order_gateways(now, None);
         gateways.retain(|gateway| !self.is_primary_or_standby(core, *gateway));
+        if rounds.request_count == 0
+            && self.needs_speculative_dial(core, interface)
+            && let Some(&gateway) = gateways
+                .iter()
+                .find(|id| !self.is_connected_node(core, **id))
+            && let Some(route) = self.find_route(&core.context.links, gateway, interface)
+        {
+            self.start_speculative_dial(core, gateway, route);
+        }
         for count in 0..gateways.len().min(MAX_ROUND_SIZE) {
             let budget = &mut self.interfaces[index].echo_budget;
             if budget.is_available(now) {
@@ -245,7 +256,7 @@ impl Client {
                 prober.replies.push(reply);
             } else if !is_heard && prober.restart_dial.is_none() {
                 prober.restart_dial =
-                    Some(self.dial_route(core, request.gateway, request.route, rtt));
+                    Some(self.dial_route(core, request.gateway, request.route, Some(rtt)));
             }
         }
         // A request from before the present silence was not compared with the gateways that are connected now.
@@ -265,7 +276,7 @@ impl Client {
         for Reply { request, rtt } in others.into_iter().take(MAX_DIAL_COUNT) {
             self.resume_search(now, request.gateway, request.route.interface);
             if self.retry_route(core, request, rtt) {
-                prober.last_dial_time = now;
+                (prober.last_dial_time, prober.last_dial_rtt) = (now, rtt);
             }
         }
         deadline
@@ -293,7 +304,10 @@ impl Client {
             && let Some(request) = prober.requests.remove(index)
         {
             let rtt = now - request.time;
-            let is_new = request.time > prober.last_dial_time
+            let is_faster = |other: Duration| 2 * rtt < other;
+            (prober.replies)
+                .retain(|other| other.request.gateway != request.gateway || !is_faster(other.rtt));
+            let is_new = (request.time > prober.last_dial_time || is_faster(prober.last_dial_rtt))
                 && (prober.replies.iter()).all(|other| other.request.gateway != request.gateway);
             // Its request has waited in a stalled modem, whose connected gateways are about to answer too.
             let is_stale = self.search.has_started()

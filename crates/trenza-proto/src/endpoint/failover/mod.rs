@@ -211,7 +211,9 @@ impl Client {
         gateway: PeerId,
         monitor: &mut FailoverMonitor,
     ) -> Comparison {
-        let connected: Gateways = self.list_alternatives(core, gateway).collect();
+        let mut connected: Gateways = self.list_alternatives(core, gateway).collect();
+        // The last one that answers is the successor, and streams have already moved to the standby.
+        connected.sort_by_key(|other| Some(*other) == self.standby.gateway());
         // A slow link may still be changing to the node's other address when a fast one has its evidence.
         let has_handshake = (self.list_interfaces())
             .filter(|(_, policy)| monitor.shortfall.is_relevant(*policy))

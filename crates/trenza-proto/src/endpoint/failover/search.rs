@@ -10,7 +10,7 @@ use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::dial::{Purpose, Targets};
 use crate::link::PeerId;
-use crate::{Class, DialId, Instant, InterfaceId};
+use crate::{Class, DialId, FourTuple, Instant, InterfaceId};
 
 const ROUND_DURATION: Duration = Duration::from_secs(3);
 const ROUND_DELAY: Duration = Duration::from_secs(4);
@@ -29,6 +29,8 @@ pub(in crate::endpoint) struct Search {
     /// Since when no connected gateway has answered. It precedes `start_time`, which waits for every link.
     silence_start: Option<Instant>,
     dial: Option<DialId>,
+    /// Whether `dial` tries only the gateway of [`Client::start_speculative_dial`].
+    is_speculative: bool,
     next_round_time: Instant,
     /// The interfaces that reach no connected gateway, although a class needs them.
     echo_interfaces: Vec<InterfaceId>,
@@ -36,7 +38,7 @@ pub(in crate::endpoint) struct Search {
 }
 
 impl Search {
-    pub(super) fn is_needed(&self) -> bool {
+    pub(in crate::endpoint) fn is_needed(&self) -> bool {
         self.has_started() || self.has_echo_interfaces()
     }
 
@@ -44,13 +46,17 @@ impl Search {
         !self.echo_interfaces.is_empty()
     }
 
-    pub(super) fn get_silence_start(&self) -> Option<Instant> {
+    pub(in crate::endpoint) fn get_silence_start(&self) -> Option<Instant> {
         self.silence_start
     }
 
     /// Whether no gateway answers.
-    pub(super) fn has_started(&self) -> bool {
+    pub(in crate::endpoint) fn has_started(&self) -> bool {
         self.silence_start.is_some()
+    }
+
+    fn has_round(&self) -> bool {
+        self.dial.is_some() && !self.is_speculative
     }
 
     fn includes_interface(&self, interface: InterfaceId) -> bool {
@@ -73,7 +79,7 @@ impl Client {
     pub(super) fn resume_search(&mut self, now: Instant, gateway: PeerId, interface: InterfaceId) {
         let search = &mut self.search;
         let is_due = search.has_started() || search.next_echo_round_time <= now;
-        if is_due && search.includes_interface(interface) && search.dial.is_none() {
+        if is_due && search.includes_interface(interface) && !search.has_round() {
             search.next_echo_round_time = now + ECHO_ROUND_DELAY;
             let targets = match search.has_started() {
                 true => Targets::All,
@@ -84,29 +90,40 @@ impl Client {
     }
 
     fn start_search_round(&mut self, now: Instant, targets: Targets) {
-        let dial = (self.dials).add(
-            Class::Realtime,
-            now + ROUND_DURATION,
-            Purpose::Search,
-            targets,
-        );
-        self.search.dial = Some(dial);
+        let deadline = now + ROUND_DURATION;
+        match self.search.dial {
+            Some(dial) => self.dials.extend(dial, deadline, targets),
+            None => {
+                let dial = (self.dials).add(Class::Realtime, deadline, Purpose::Search, targets);
+                self.search.dial = Some(dial);
+            }
+        }
+        self.search.is_speculative = false;
     }
 
-    /// An answered handshake continues unless an older connection to another gateway works. The search may have
-    /// ended only because that handshake has made a restarted gateway's links healthy, or its connections were reset.
+    /// Dials `gateway` on `route` without an echo reply. The next round takes that dial over.
+    pub(super) fn start_speculative_dial(
+        &mut self,
+        core: &mut Core,
+        gateway: PeerId,
+        route: FourTuple,
+    ) {
+        if self.search.dial.is_none() {
+            self.search.dial = Some(self.dial_route(core, gateway, route, None));
+            self.search.is_speculative = true;
+        }
+    }
+
+    /// An answered handshake continues, since the gateway has done its work, and the result may become the reserve.
+    /// So does any other unless a connected gateway works: the search also ends when their connections are reset.
     fn end_search_dial(&mut self, core: &mut Core) {
-        let Some(dial) = self.search.dial.take() else {
-            return;
-        };
-        let answering = self.dials.list_answering_gateways(core, dial);
-        let is_working = |gateway: PeerId| {
-            !answering.contains(&gateway)
-                && self.is_primary_or_standby(core, gateway)
-                && core.is_answering(gateway)
-        };
-        if answering.is_empty() || self.directory.list_ids().any(is_working) {
-            self.dials.cancel(core, dial);
+        let is_working =
+            |gateway| self.is_primary_or_standby(core, gateway) && core.is_answering(gateway);
+        let has_route = self.search.dial.is_some() && self.directory.list_ids().any(is_working);
+        match self.search.dial.take() {
+            Some(dial) if self.dials.is_answered(core, dial) => self.adopt_reserve_dial(dial),
+            Some(dial) if has_route => self.dials.cancel(core, dial),
+            _ => {}
         }
     }
 
@@ -136,10 +153,10 @@ impl Client {
         if previous_start_time.is_none() && self.standby.is_required() {
             search.next_round_time = now + CONNECTED_GATEWAY_DELAY;
         }
-        if search.dial.is_none() && search.next_round_time <= now {
+        if !search.has_round() && search.next_round_time <= now {
             self.start_search_round(now, Targets::All);
         }
-        if self.search.dial.is_some() {
+        if self.search.has_round() {
             self.search.next_round_time = now + ROUND_DELAY;
         }
         self.search.next_round_time

@@ -23,12 +23,20 @@ const SPARSE_TIMEOUT_COUNT: u32 = 3;
 const MAX_SPARSE_MARGIN: Duration = Duration::from_millis(200);
 /// The most that all of these delays add up to.
 const MAX_DELAY: Duration = Duration::from_secs(1);
+/// A failover after an echo reply takes five or six round trips. With a longer RTT, that passes the recovery bound.
+const MAX_ECHO_RTT: Duration = Duration::from_millis(150);
 
 impl Client {
     /// Only these gateways' connections can carry the streams that wait for the search.
     pub(super) fn is_primary_or_standby(&self, core: &Core, gateway: PeerId) -> bool {
         [self.directory.primary(), self.standby.gateway()].contains(&Some(gateway))
             && core.has_established_member(gateway)
+    }
+
+    /// Whether `gateway` is an address of the primary or the standby.
+    pub(super) fn is_connected_node(&self, core: &Core, gateway: PeerId) -> bool {
+        (self.list_connected_gateways(core).iter())
+            .any(|id| self.directory.is_same_node(*id, gateway))
     }
 
     fn list_connected_gateways(&self, core: &Core) -> Gateways {
@@ -131,6 +139,24 @@ impl Client {
             }
         };
         start + (delay + self.compute_validation_delay(core, start)).min(MAX_DELAY)
+    }
+
+    /// Whether the first round on `interface` also dials a gateway. It does not while a short link may
+    /// still answer, a gateway reports a queue, or the application's dials already try the gateways.
+    pub(super) fn needs_speculative_dial(&self, core: &Core, interface: InterfaceId) -> bool {
+        let (now, mut links) = (core.context.now, self.list_connected_links(core));
+        let min_rtts = (links.clone())
+            .filter(|link| link.route().interface == interface && link.rtt.has_sample())
+            .map(|link| link.rtt.min());
+        self.search.has_started()
+            && self.standby.is_required()
+            && !self.has_reserve(core)
+            && !self.dials.has_application_dials()
+            && min_rtts.min() > Some(MAX_ECHO_RTT)
+            && !links.any(|link| {
+                link.overload.was_recently_severe(now)
+                    || link.health.state() == LinkHealth::Healthy && link.rtt.min() <= MAX_ECHO_RTT
+            })
     }
 
     /// After a rebinding, a gateway sends a challenge before it acknowledges anything. This is the time for that

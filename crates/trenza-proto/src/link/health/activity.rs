@@ -40,13 +40,15 @@ impl Default for Activity {
     }
 }
 
-/// Measures a client's traffic with its primary gateway.
+/// Measures a client's traffic with its primary gateway and its standby.
 #[derive(Default)]
 pub(crate) struct ActivityMeter {
     activity: Activity,
     period_start: Instant,
     /// The bytes that the primary gateway's links had carried at `period_start`.
     byte_count: u64,
+    /// The same for the standby gateway, to which a feed moves before its primary's verdict.
+    standby_byte_count: u64,
     last_active_time: Instant,
     /// Whether a link to the primary was rebound in the present period, and in the previous one.
     has_rebinding: [bool; 2],
@@ -89,6 +91,16 @@ impl ActivityMeter {
         let byte_count = (links.list_peer_links(primary))
             .map(|link| link.sent_bytes() + link.received_bytes())
             .sum();
+        let standby_byte_count = (links.iter().map(|(_, link)| link))
+            .filter(|link| link.is_to_standby_gateway())
+            .map(|link| link.sent_bytes() + link.received_bytes())
+            .sum();
+        let previous_count = std::mem::replace(&mut self.standby_byte_count, standby_byte_count);
+        let standby_bytes = standby_byte_count.saturating_sub(previous_count);
+        // Probes and a handshake stay below this. A feed's bytes join the period's by lowering its start.
+        if standby_bytes as f64 >= BYTES_PER_STANDBY_PROBE {
+            self.byte_count = self.byte_count.saturating_sub(standby_bytes);
+        }
         let has_spare_link = links.list_peer_links(primary).any(|link| {
             link.probe_role() == ProbeRole::Secondary && links.can_replace_others(link)
         });

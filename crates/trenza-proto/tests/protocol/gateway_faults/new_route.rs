@@ -9,7 +9,9 @@ use trenza_proto::{Class, InputQueue, InputSample};
 
 use super::testbed::Testbed;
 use super::{FEED_LENGTHS, Fault, SECOND, apply_fault, start_stream};
+use crate::feed::get_recovery_bound;
 use crate::network::{Network, Setup, build_link, get_node_address, milliseconds};
+use crate::standby::block_node;
 
 const NODE_COUNT: usize = 24;
 const MAX_AGE: Duration = milliseconds(400);
@@ -106,14 +108,60 @@ fn silent_standby_is_replaced_before_its_verdict() {
 }
 
 #[test]
-fn lost_packets_and_the_loss_of_one_gateway_cause_no_further_handshake() {
+fn lost_packets_cause_no_handshake_and_the_loss_of_one_gateway_only_those_of_its_replacements() {
     let mut testbed = start_feeds(0, 2.0);
     let count_handshakes = |testbed: &mut Testbed| testbed.network().client.stats().handshakes;
     let previous_count = count_handshakes(&mut testbed);
     testbed.run_for(20 * SECOND);
-    apply_fault(&mut testbed, 0, Fault::Crash);
-    testbed.run_for(SECOND);
     assert_eq!(count_handshakes(&mut testbed), previous_count);
+    apply_fault(&mut testbed, 0, Fault::Crash);
+    testbed.run_for(10 * SECOND);
+    assert_eq!(count_handshakes(&mut testbed), previous_count + 2);
+    assert_eq!([0, 1].map(|index| testbed.find_node(index)), [1, 2]);
+}
+
+/// A feed in each direction on one lossless link with `rtt_ms`, and four gateways.
+fn start_feeds_on_long_link(seed: u64, rtt_ms: u32) -> Testbed {
+    let setup = Setup {
+        seed: seed as u8,
+        ..Setup::new([build_link(2000, rtt_ms as _, 0.0)], 4, 1)
+    };
+    let mut testbed = Testbed::new(setup.start(), Class::Realtime);
+    testbed.run_for(10 * SECOND);
+    start_stream(&mut testbed, seed, FEED_LENGTHS);
+    testbed
+}
+
+#[track_caller]
+fn assert_feeds_keep_the_bound(mut testbed: Testbed, rtt_ms: u32, case: impl std::fmt::Debug) {
+    testbed.run_for(8 * SECOND);
+    let stalls = testbed.flows.map(|flow| flow.worst_stall);
+    let bound = get_recovery_bound(rtt_ms as _);
+    assert!(
+        stalls.iter().all(|stall| *stall < bound),
+        "{case:?}: {stalls:?}"
+    );
+}
+
+#[test]
+fn feeds_on_a_long_link_keep_the_bound_when_both_gateways_crash_together() {
+    for (seed, rtt_ms) in (0..).zip([200, 350, 500, 650]) {
+        let mut testbed = start_feeds_on_long_link(seed, rtt_ms);
+        crash_nodes(&mut testbed, 0..2);
+        assert_feeds_keep_the_bound(testbed, rtt_ms, rtt_ms);
+    }
+}
+
+#[test]
+fn feeds_on_a_long_link_keep_the_bound_when_the_standby_crashes_before_the_primarys_verdict() {
+    for (seed, interval_ms) in (0..).zip([2500, 3000, 3500, 4000, 4500]) {
+        let mut testbed = start_feeds_on_long_link(seed, 650);
+        apply_fault(&mut testbed, 0, Fault::Crash);
+        testbed.run_for(milliseconds(interval_ms));
+        testbed.reset_measurements();
+        apply_fault(&mut testbed, 1, Fault::Crash);
+        assert_feeds_keep_the_bound(testbed, 650, interval_ms);
+    }
 }
 
 #[test]
@@ -127,6 +175,39 @@ fn stream_that_opens_during_an_outage_of_the_links_stays_with_the_primary() {
     testbed.start_flows([200, 0], SECOND);
     testbed.run_for(milliseconds(100));
     assert_eq!(testbed.counters.stats().move_count, 0);
+}
+
+fn count_connections(network: &Network, node: usize) -> u64 {
+    network.nodes[node].workers[0].stats().connection_count as u64
+}
+
+#[test]
+fn reserve_connection_is_closed_when_the_primary_answers_again() {
+    let mut testbed = start_feeds(0, 0.0);
+    let handshake_count = testbed.network().client.stats().handshakes;
+    block_node(testbed.network(), 0, &[0, 1], &Direction::BOTH);
+    testbed.run_for(milliseconds(1500));
+    let network = testbed.network();
+    assert_eq!(network.client.stats().handshakes, handshake_count + 1);
+    network.blocked_routes.clear();
+    testbed.run_for(10 * SECOND);
+    assert_eq!([0, 1].map(|index| testbed.find_node(index)), [0, 1]);
+    assert_eq!(count_connections(testbed.network(), 2), 0);
+}
+
+#[test]
+fn draining_gateway_gets_one_standby_dial_a_second() {
+    let setup = Setup::new([build_link(10_000, 30, 0.0)], 2, 1);
+    let mut testbed = Testbed::new(setup.start(), Class::Realtime);
+    testbed.run_for(10 * SECOND);
+    let network = testbed.network();
+    let now = network.instant();
+    network.nodes[1].workers[0].start_draining(now);
+    network.capture = Some(Vec::new());
+    testbed.run_for(5 * SECOND);
+    let is_initial = |datagram: &[u8]| datagram.len() >= 1200 && datagram[0] & 0xb0 == 0x80;
+    let count = count_captured(testbed.network(), Direction::Uplink, is_initial);
+    assert!((4..=6).contains(&count), "count = {count}");
 }
 
 #[test]
