@@ -31,6 +31,8 @@ A move is therefore possible at 1.5 s + r/2 at the earliest, and its first datag
 
 ## What remains avoidable
 
+None of the 12 traced failures from seed 1625000000 is a sparse downlink flow on a link of over 200 ms, so the arithmetic excuses none of them. The schedules from 1620000000 are reduced to their feeds.
+
 The traced failures that are left fall into these classes:
 
 | Class | Example |
@@ -40,4 +42,6 @@ The traced failures that are left fall into these classes:
 | A handshake packet is lost, and its timeout is three round trips | 1620010120 |
 | A sparse flow waits for further probes before the search starts | 1620016917 |
 | A connection is asked to move from a gateway whose uplink is cut. The simulated client closes it, which the checker counts | 1620002623 |
+| A standby has restarted without its secret, and is asked only after its slowest link has failed | 1625002942, 1625004624 |
+| After an outage, the standby's link answers, but its answer to the stream takes several more round trips | 1625002028, 1625002598 |
 | An RTT of over 3 s delays a verdict beyond 20 s | 1620000566 |

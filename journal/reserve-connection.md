@@ -34,6 +34,8 @@ The 2,500 schedules with a partition or a changed state directory from seed 1620
 | Use before the confirmation | 22 | 31 | +0.8%, +1.8% |
 | Only the standby's own timeout replaces it | 18 | 27 | +0.7%, +0.9% |
 
+Of 8,000 unreduced schedules from seed 1625000000, which guided nothing, 16 failed. That build had changes of congestion control too, and two of the 16 pass after later ones. The goal of one in 1,000 is missed.
+
 ## Wrong guesses
 
 - **The echo's round trip is the main loss.** The second row fixed seven schedules and broke five. Most failures had several causes.
