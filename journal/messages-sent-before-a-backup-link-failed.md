@@ -12,8 +12,9 @@
 | Wait while an earlier message is unacknowledged | Not built. A service that does not read one connection would block all |
 | **A possible message waits while the link that was heard last, of the primary and the standby, has failed** | Chosen. No inversion in three runs. A gateway's crash does not delay it, since the standby answers |
 
-The first version sent the messages at the primary's first answer. They then went to a connector that had ended, and were reopened out of order, so the wait now counts as a stall.
+The first version sent the messages at the primary's first answer. They then went to a connector that had ended, and were reopened out of order, so the wait counted as a stall.
+An independent check, by a model, found that a direct alarm then took 3.1 s at a plain failover to satellite, instead of 0.5. The wait is now a stall only if a failed link answers first, and that alarm takes 0.6 s.
 
-**Cost.** A message that is written in the round trip after a link's failure waits for about two round trips of the next link. Open local clients do not.
+**Cost.** A message that is written in the round trip after a link's failure waits for the next link's first answer. Open local clients do not.
 
-**Test.** `messages_early_in_an_outage_outlast_a_crash_in_order_beside_an_idle_backup_link`.
+**Tests.** `a_message_keeps_the_bound_at_a_failover_to_an_idle_backup_link`, `messages_early_in_an_outage_outlast_a_crash_in_order_beside_an_idle_backup_link`.

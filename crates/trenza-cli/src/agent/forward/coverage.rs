@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::select_all;
 use tokio::time::sleep;
-use trenza::{Connection, LinkHealth};
+use trenza::{Connection, LinkHealth, LinkStats};
 use trenza_wire::status::SessionState;
 
 use super::Forward;
@@ -34,11 +34,10 @@ pub(super) struct Coverage {
     detour: Option<(u64, Option<trenza_proto::Instant>)>,
 }
 
-/// Whether the link of `connections` that was heard last, if there is any, has not failed.
-fn has_answered(connections: impl IntoIterator<Item = Connection>) -> bool {
+/// Returns the link of `connections` that was heard last.
+fn find_latest_link(connections: impl IntoIterator<Item = Connection>) -> Option<LinkStats> {
     let paths = connections.into_iter().flat_map(|each| each.paths());
-    (paths.max_by_key(|path| path.link.last_received))
-        .is_none_or(|path| path.link.health != LinkHealth::Failed)
+    (paths.map(|path| path.link)).max_by_key(|link| link.last_received)
 }
 
 impl Forward {
@@ -88,11 +87,17 @@ impl Forward {
     /// Whether the link that was heard last has failed. An outage may have begun, since an idle link with
     /// a long RTT takes seconds to fail.
     pub(super) fn is_coverage_in_doubt(&self) -> bool {
-        !has_answered(self.list_connections())
+        find_latest_link(self.list_connections())
+            .is_some_and(|link| link.health == LinkHealth::Failed)
     }
 
     /// Returns once a gateway has answered, the doubt has become a stall, or `is_needed` returns false.
     pub(super) async fn resolve_coverage_doubt(&self, is_needed: impl Fn() -> bool + Sync) {
+        let paths = self.list_connections().flat_map(|each| each.paths());
+        let working_routes = Vec::from_iter(
+            (paths.filter(|path| path.link.health != LinkHealth::Failed))
+                .map(|path| path.link.route),
+        );
         // Nothing else need probe an idle link.
         let pings = (self.list_connections())
             .map(|each| async move { drop(each.ping_peer().await) }.boxed());
@@ -106,9 +111,15 @@ impl Forward {
             }
         };
         select_all(pings.chain([poll.boxed()])).await;
-        // The primary's answer may come from a restarted gateway, or from one whose connector has ended.
+        // If a failed link has answered first, that has ended an outage, in which a node may have restarted.
+        let has_returned = |link: LinkStats| {
+            link.health != LinkHealth::Failed && !working_routes.contains(&link.route)
+        };
         let primary = self.dialer.watch_connection().borrow().clone();
-        if let Some(primary) = primary.filter(|each| is_needed() && has_answered([each.clone()])) {
+        if let Some(primary) = primary
+            && is_needed()
+            && find_latest_link([primary.clone()]).is_some_and(has_returned)
+        {
             let mut coverage = self.coverage.lock().await;
             (coverage.stalled_id, coverage.is_session_stale) = (Some(primary.id()), true);
         }

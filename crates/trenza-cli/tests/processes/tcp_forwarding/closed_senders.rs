@@ -4,7 +4,7 @@ use std::os::fd::AsRawFd;
 use std::process::Command;
 
 use trenza_emulator::{Direction, LinkConfig};
-use trenza_testbed::{LinkSpec, Node, TestbedConfig};
+use trenza_testbed::{Connection, LinkSpec, Node, TestbedConfig};
 
 use super::aborts::start_testbed;
 use super::*;
@@ -314,31 +314,66 @@ fn a_message_whose_close_lingers_outlasts_a_refusal() {
     }
 }
 
+const SATELLITE_RTT_MS: u64 = 900;
+
+/// Also returns a feed's connection.
+fn start_testbed_with_idle_satellite(connector_count: usize) -> (Testbed, Connection) {
+    let links = [
+        ("cellular", false, 40),
+        ("satellite", true, SATELLITE_RTT_MS),
+    ];
+    let links = links.map(|(name, backup, rtt_ms)| LinkSpec {
+        name,
+        backup,
+        config: LinkConfig::new(1_000_000, 1_000_000, Duration::from_millis(rtt_ms)),
+    });
+    let config = TestbedConfig {
+        program: PROGRAM.into(),
+        gateway_count: 1,
+        vehicle_count: 1,
+        links: links.into(),
+        seed: 1,
+    };
+    let mut testbed = Testbed::new(config).unwrap();
+    if connector_count > 0 {
+        testbed.add_connectors(connector_count).unwrap();
+    }
+    testbed.start().unwrap();
+    let feed = testbed.connect(0, Service::Monitor).unwrap();
+    testbed.connect(0, Service::Records).unwrap();
+    std::thread::sleep(Duration::from_secs(6));
+    (testbed, feed)
+}
+
+#[test]
+fn a_message_keeps_the_bound_at_a_failover_to_an_idle_backup_link() {
+    let (mut testbed, mut feed) = start_testbed_with_idle_satellite(0);
+    assert_delivery(&feed.client, &feed.server);
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    feed.client.write_all(b"sample").unwrap();
+    wait_for_status(&testbed.agents[0], "/links/0/state", "failed");
+    let start = std::time::Instant::now();
+    (testbed
+        .dial(0, Service::Monitor)
+        .unwrap()
+        .write_all(b"alarm"))
+    .unwrap();
+    assert_eq!(
+        read_to_end(&testbed.accept(Service::Monitor).unwrap()),
+        b"alarm"
+    );
+    let delay = start.elapsed();
+    assert!(
+        delay < Duration::from_millis(1000 + 3 * SATELLITE_RTT_MS),
+        "{delay:?}"
+    );
+}
+
 /// The idle satellite link takes seconds to fail. A message that left meanwhile would be in doubt after the crash.
 #[test]
 fn messages_early_in_an_outage_outlast_a_crash_in_order_beside_an_idle_backup_link() {
     for connector_count in [0, 1] {
-        let links = [("cellular", false, 40), ("satellite", true, 900)];
-        let links = links.map(|(name, backup, rtt_ms)| LinkSpec {
-            name,
-            backup,
-            config: LinkConfig::new(1_000_000, 1_000_000, Duration::from_millis(rtt_ms)),
-        });
-        let config = TestbedConfig {
-            program: PROGRAM.into(),
-            gateway_count: 1,
-            vehicle_count: 1,
-            links: links.into(),
-            seed: 1,
-        };
-        let mut testbed = Testbed::new(config).unwrap();
-        if connector_count > 0 {
-            testbed.add_connectors(connector_count).unwrap();
-        }
-        testbed.start().unwrap();
-        let mut feed = testbed.connect(0, Service::Monitor).unwrap();
-        testbed.connect(0, Service::Records).unwrap();
-        std::thread::sleep(Duration::from_secs(6));
+        let (mut testbed, mut feed) = start_testbed_with_idle_satellite(connector_count);
         set_outages(&mut testbed, &[1], &Direction::BOTH);
         assert_delivery(&feed.client, &feed.server);
         set_outages(&mut testbed, &[0], &Direction::BOTH);
