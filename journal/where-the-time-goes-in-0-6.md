@@ -74,7 +74,18 @@ The connectors took 3.7 cores, 55% in the kernel, and waited for a core for 1.4.
 | Gateways' cores | 2.69, 2.20, 2.35 | 2.26, 2.21, 2.14 |
 
 **The worst cases are shorter, but the p99.9 through faults is 3 ms higher,** here and in `node_faults` (65.3, 71.5 and 66.6 ms against 62.5, 65.2 and 63.0). The cause is not isolated.
-The candidates are [the workers' longer rounds and sleep](worker-rounds.md), and [the longer timeouts beside a busy gateway](cost-of-a-rebinding.md). Switching off one at a time would show which.
+The candidates are [the workers' longer rounds and sleep](worker-rounds.md), and [the longer timeouts beside a busy gateway](cost-of-a-rebinding.md).
+Switching them off did not show which. These are p99.9 ages in ms of `node_faults` cut to 72 s, where the faults weigh more, on an idle machine. All runs are valid, and one of the last row failed a promise.
+
+| Build | Three runs |
+| --- | --- |
+| Release 0.5 | 112.5, 112.5, 111.9 |
+| 73c4e8dd | 117.2, 115.1, 109.2 |
+| Without the sleep | 116.7, 113.0, 110.4 |
+| Without holding a reported delay, except in a storm of rebindings | 112.6, 112.2, 123.5 |
+| Without the sleep and the longer rounds | 116.0, 110.5, 115.9 |
+
+The variants differ by less than the runs of one.
 The late samples 3 s after the outage are not traced either.
 
 Full-size `nat_reboot` on 13f4202d, pinned to 1.31 times its steady CPU time, was valid and had no stall.
