@@ -129,7 +129,8 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         ..build_server_config(&config, arguments.key_log)?
     };
     let services = Services::new(&config.state_directory, config.listen.port());
-    let instance = (predecessor.as_ref()).map_or_else(rand::random, |(_, each)| each.instance);
+    let new_instance = InstanceId::from_random_bytes(rand::random()).0;
+    let instance = (predecessor.as_ref()).map_or(new_instance, |(_, each)| each.instance);
     let inherited_queues = (predecessor.as_mut())
         .map(|(inheritance, snapshot)| snapshot.take_tunnel_queues(inheritance));
     let (tunnel, tunnel_failure) = StartFailure::catch(

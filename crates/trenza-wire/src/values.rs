@@ -59,6 +59,21 @@ impl Display for Name {
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub struct InstanceId(#[serde(with = "hex")] pub [u8; 8]);
 
+impl InstanceId {
+    /// Begins the ID of a connector that confirms a stream's end only once its service has every byte.
+    const RECEIPT_PREFIX: [u8; 3] = [0x9d, 0x41, 0xe7];
+
+    pub fn from_random_bytes(mut bytes: [u8; 8]) -> Self {
+        bytes[..Self::RECEIPT_PREFIX.len()].copy_from_slice(&Self::RECEIPT_PREFIX);
+        Self(bytes)
+    }
+
+    /// A connector of release 0.5 confirms what is still in its buffers.
+    pub fn gives_receipts(self) -> bool {
+        self.0.starts_with(&Self::RECEIPT_PREFIX)
+    }
+}
+
 /// A `host:port` pair whose host is an IP address or a DNS name.
 #[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq)]
 #[serde(try_from = "String")]

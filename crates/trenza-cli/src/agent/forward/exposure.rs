@@ -33,7 +33,7 @@ pub(super) enum Exposure {
 }
 
 /// Whether `error` is a node's statement that it has given the service no byte.
-pub(super) fn proves_unseen(error: &anyhow::Error) -> bool {
+fn proves_unseen(error: &anyhow::Error) -> bool {
     error.downcast_ref() == Some(&StreamError::Rejected(Rejection::LimitReached))
         || Refusal::find(error).is_some_and(Refusal::precedes_delivery)
 }

@@ -28,7 +28,7 @@ use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal};
 use self::deadline::{Deadline, MESSAGE_TIMEOUT};
 use super::Forward;
 use super::descriptor_share::Excess;
-use super::exposure::{Exposure, Failure, proves_unseen};
+use super::exposure::{Exposure, Failure};
 use super::feed::FeedFlow;
 use super::message_queue::QueueEntry;
 use crate::agent::dialer::Outcome;
@@ -50,8 +50,8 @@ pub(super) struct Record<'a> {
     has_stream: AtomicBool,
     /// Whether the end of its input has had its time to show.
     is_probed: AtomicBool,
-    /// Whether a gateway's record says that the service has all of its input.
-    has_delivery_record: AtomicBool,
+    /// Whether the node of its latest stream has said that the service has all of its input.
+    has_receipt: AtomicBool,
     /// Whether it is part of the queue's `held_count`.
     is_held: AtomicBool,
     /// Whether it is part of the forward's `resettable_count`.
@@ -69,7 +69,7 @@ impl<'a> Record<'a> {
             activity: Notify::new(),
             has_stream: AtomicBool::new(false),
             is_probed: AtomicBool::new(false),
-            has_delivery_record: AtomicBool::new(false),
+            has_receipt: AtomicBool::new(false),
             is_held: AtomicBool::new(false),
             is_resettable: AtomicBool::new(false),
         }
@@ -143,7 +143,7 @@ impl<'a> Record<'a> {
             tokio::select! {
                 biased;
                 outcome = self.forward.find_outcome(exposure) => {
-                    (self.has_delivery_record).store(outcome == Outcome::Delivered, Relaxed);
+                    (self.has_receipt).fetch_or(outcome == Outcome::Delivered, Relaxed);
                     outcome == Outcome::Unseen
                 }
                 () = self.socket.wait_for_client_state(ClientState::permits_reset) => false,
@@ -161,6 +161,7 @@ impl<'a> Record<'a> {
     /// No service has got a byte of the failed stream.
     fn return_to_queue(&self) {
         self.socket.rewind();
+        self.has_receipt.store(false, Relaxed);
         self.update_deadline(Deadline::handle_proof);
         self.entry.handle_refusal();
     }
@@ -247,9 +248,7 @@ impl<'a> Record<'a> {
             return Ok(());
         };
         self.entry.leave_queue();
-        // A node of release 0.5 can refuse a message that it has confirmed.
-        let is_delivered = (self.socket.is_delivered() && !proves_unseen(&error))
-            || self.has_delivery_record.load(Relaxed);
+        let is_delivered = self.has_receipt.load(Relaxed);
         let error = Refusal::decode(error);
         // It reads nothing ahead, which would let a blocked client finish its write and miss the reset.
         if self.socket.get_client_state() != ClientState::Oversized {

@@ -14,7 +14,7 @@ use trenza_testbed::{Service, Testbed, WAIT_TIMEOUT};
 use super::stops::{create_distant_testbed, restart_node};
 use super::{add_forward, start_connector_testbed};
 use crate::operations::{
-    assert_read_reset, generate_bytes, get_status, retry_interrupted, wait_until,
+    assert_read_reset, generate_bytes, get_status, retry_interrupted, wait_for_status, wait_until,
 };
 use crate::pauses::{pause_node, write_request};
 use crate::support::set_outages;
@@ -227,12 +227,13 @@ fn a_direct_services_gateway_proves_after_its_restart_which_message_no_service_h
         set_outages(&mut testbed, &[0], &[]);
 
         if is_delivered {
-            wait_until("the count", || count_dropped_messages(&testbed) == 1);
+            wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
         } else {
             assert_message(&testbed, b"first");
         }
         send_message(&testbed, b"second");
         assert_message(&testbed, b"second");
+        assert_eq!(count_dropped_messages(&testbed), 0);
     }
 }
 

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -174,6 +175,10 @@ impl Record<'_> {
             (self.forward).open_ordered_stream(session, StreamKind::Bytes, ticket)?;
         let (reopener, silence) = (Reopener::new(&sender), Notify::new());
         self.socket.keep_input(RESUMABLE_STREAM_WINDOW);
+        let record_receipt = |watch: &InstanceWatch| {
+            let has_receipt = self.socket.is_delivered() && watch.instance.gives_receipts();
+            self.has_receipt.store(has_receipt, Relaxed);
+        };
         let error = tokio::select! {
             biased;
             result = self.relay_socket(&mut sender, &mut receiver, &silence) => match result {
@@ -189,10 +194,12 @@ impl Record<'_> {
             () = self.outlast_silence(&reopener, &silence) => {
                 let error = receiver.failed().now_or_never().unwrap_or(StreamError::PeerGone);
                 let (error, exposure) = (error.into(), Exposure::PossiblySeen);
+                record_receipt(&watch);
                 return Err(Failure { error, exposure });
             }
         };
         sender.reset(0);
+        record_receipt(&watch);
         Err(match error.downcast_ref() {
             Some(StreamError::PeerGone | StreamError::Rejected(Rejection::UnknownSession)) => {
                 let exposure = Exposure::Recorded(watch.instance, sender.id());
@@ -261,13 +268,8 @@ impl Record<'_> {
         stream.assign_credit(&config.service);
         self.feed_flow.record_stream(Some(&lease.connection));
         let silence = Notify::new();
-        let mut sender = ReceiptSender::new(
-            &mut stream.send,
-            &lease.connection,
-            dialer,
-            self.socket,
-            ticket.is_some(),
-        );
+        let mut sender =
+            ReceiptSender::new(&mut stream.send, &lease.connection, self, ticket.is_some());
         let relay = self.relay_socket(&mut sender, &mut stream.receive, &silence);
         let Err(error) = relay.await else {
             return Ok(());

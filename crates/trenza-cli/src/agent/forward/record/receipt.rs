@@ -3,16 +3,16 @@
 //! QUIC's acknowledgment shows only that the gateway has the bytes. A connector needs no request, since it
 //! confirms the end of a resumable stream that late.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::timeout;
 use trenza::{Connection, SendStream};
 use trenza_forward::relay::stream::ByteSender;
-use trenza_forward::relay::tcp::ProgramSocket;
 use trenza_wire::protocol::{Refusal, Request};
 
-use crate::agent::dialer::Dialer;
+use super::Record;
 
 /// A service's socket takes this many bytes at once, so its answer shows that it has them.
 const MAX_UNCONFIRMED_LENGTH: u64 = 4 << 10;
@@ -22,8 +22,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct ReceiptSender<'a> {
     sender: &'a mut SendStream,
     connection: &'a Connection,
-    dialer: &'a Dialer,
-    socket: &'a ProgramSocket,
+    record: &'a Record<'a>,
     /// Whether even a short stream needs its receipt.
     is_ordered: bool,
     is_finished: bool,
@@ -33,22 +32,20 @@ impl<'a> ReceiptSender<'a> {
     pub fn new(
         sender: &'a mut SendStream,
         connection: &'a Connection,
-        dialer: &'a Dialer,
-        socket: &'a ProgramSocket,
+        record: &'a Record<'a>,
         is_ordered: bool,
     ) -> Self {
         Self {
             sender,
             connection,
-            dialer,
-            socket,
+            record,
             is_ordered,
             is_finished: false,
         }
     }
 
     async fn wait_for_answer_or_receipt(&self) -> Result<()> {
-        match timeout(ANSWER_TIMEOUT, self.socket.wait_for_answer()).await {
+        match timeout(ANSWER_TIMEOUT, self.record.socket.wait_for_answer()).await {
             Ok(()) => Ok(()),
             Err(_) => self.wait_for_receipt().await,
         }
@@ -58,7 +55,13 @@ impl<'a> ReceiptSender<'a> {
         let stream = self.sender.id().0;
         let request = Request::Receipt { stream };
         let mut query = loop {
-            match self.dialer.open_stream(self.connection, &request).await {
+            match self
+                .record
+                .forward
+                .dialer
+                .open_stream(self.connection, &request)
+                .await
+            {
                 Ok(query) => break query,
                 Err(_) => (self.connection.close_reason()).map_or(Ok(()), Err)?,
             }
@@ -68,7 +71,10 @@ impl<'a> ReceiptSender<'a> {
         match query.receive.read(&mut [0]).await.map_err(Into::into) {
             // A gateway of release 0.5 gives no receipts.
             Err(error) if Refusal::find(&error) != Some(Refusal::InvalidRequest) => Err(error),
-            _ => Ok(()),
+            result => {
+                self.record.has_receipt.store(result.is_ok(), Relaxed);
+                Ok(())
+            }
         }
     }
 }
