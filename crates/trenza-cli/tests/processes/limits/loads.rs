@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -241,10 +241,11 @@ pub fn send_messages_without_coverage(testbed: &mut Testbed) -> Load {
     })
 }
 
-/// Verifies that the cause's UDP forward works again.
-fn assert_new_udp_flow(testbed: &Testbed) {
-    let [forward, service] = get_udp_addresses(testbed, CAUSE);
-    let (client, service) = (bind_socket((testbed.ip(), 0).into()), bind_socket(service));
+/// Verifies that the cause's UDP forward works. `service` stays bound throughout a case, since another
+/// test's child process may have a copy of its descriptor.
+fn assert_new_udp_flow(testbed: &Testbed, service: &UdpSocket) {
+    let [forward, _] = get_udp_addresses(testbed, CAUSE);
+    let client = bind_socket((testbed.ip(), 0).into());
     service.set_nonblocking(true).unwrap();
     let mut buffer = [0; 5];
     wait_until("a new flow's datagram", || {
@@ -264,24 +265,24 @@ pub fn send_from_many_sources(testbed: &mut Testbed) -> Load {
         std::thread::sleep(Duration::from_micros(200));
     }
     Box::new(move |testbed| {
-        drop((sources, service));
-        assert_new_udp_flow(testbed);
+        drop(sources);
+        assert_new_udp_flow(testbed, &service);
     })
 }
 
 /// Sends twice the 8 MiB that a forward holds.
 pub fn send_datagrams_without_coverage(testbed: &mut Testbed) -> Load {
-    let restore_coverage = remove_coverage(testbed, assert_new_udp_flow);
     let [forward, service] = get_udp_addresses(testbed, CAUSE);
     let (camera, service) = (bind_socket((testbed.ip(), 0).into()), bind_socket(service));
+    let restore_coverage =
+        remove_coverage(testbed, |testbed| assert_new_udp_flow(testbed, &service));
     for _ in 0..2048 {
         camera.send_to(&[0; 8192], forward).unwrap();
         std::thread::sleep(Duration::from_millis(1));
     }
     Box::new(move |testbed| {
-        drop(service);
         restore_coverage(testbed);
-        assert_new_udp_flow(testbed);
+        assert_new_udp_flow(testbed, &service);
     })
 }
 
