@@ -31,7 +31,7 @@ A move is therefore possible at 1.5 s + r/2 at the earliest, and its first datag
 
 ## What remains avoidable
 
-None of the 12 traced failures from seed 1625000000 is a sparse downlink flow on a link of over 200 ms, so the arithmetic excuses none of them. The schedules from 1620000000 are reduced to their feeds.
+None of the 11 traced failures from seed 1625000000 is a sparse downlink flow on a link of over 200 ms, so the arithmetic excuses none of them. The schedules from 1620000000 are reduced to their feeds.
 
 The traced failures that are left fall into these classes:
 
