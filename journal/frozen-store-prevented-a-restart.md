@@ -28,3 +28,5 @@ that follows it. So a process that writes files, to its store or to its state di
 | A process for the store | A protocol and a copy of every byte, and another for the state directory |
 | The store's threads as processes that share the memory | Tokio's pool creates those threads, and one that is killed alone would keep its locks |
 | A small parent that the supervisor watches | A pause or a measurement by process ID would reach the wrong process |
+
+An independent check, by a model, agreed that the process cannot exit, and noted that a restart may need no second one: with `WatchdogSec=`, systemd would time the unit out. That is untried, so the bug is open and not impossible.

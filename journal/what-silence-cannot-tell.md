@@ -32,3 +32,8 @@ With a second connector that all gateways reach, and a filter of 10 s:
 | 16 | 8 or 15 | 0 of 5 |
 
 The search is still finite, so a large cluster in which only one gateway hears the connector can fail over. `cut_of_three_gateways` is the regression check.
+
+## Independent check
+
+A model that wrote none of this found one gap. The argument on a vehicle that stays off holds for a power loss, and forces 5 minutes, not 14. An agent that is killed on a live host with coverage could be noticed,
+through a TCP connection that its kernel closes or a notice from its supervisor. That case, which `crash_without_return` shows, is open and not impossible.
