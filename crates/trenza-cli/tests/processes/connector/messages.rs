@@ -318,6 +318,8 @@ fn a_delivered_message_is_not_repeated_after_a_stop_or_a_crash() {
             testbed.connectors[0].kill();
             testbed.connectors[0].start().unwrap();
         }
+        // Until then, the gateway would repeat the connector's report, which proves the delivery.
+        wait_for_status(&testbed.gateways[0], "/services/1/active_count", 0);
         set_outages(&mut testbed, &[0], &[]);
 
         wait_until("the count of the message in doubt", || {

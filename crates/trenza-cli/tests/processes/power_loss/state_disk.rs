@@ -87,10 +87,16 @@ fn a_state_disk_that_returns_gets_the_next_save() {
 }
 
 /// Restarts the node that `select_node` returns, whose subcommand is `role`, on a frozen state disk.
-fn check_start_on_frozen_disk(role: &str, select_node: fn(&mut Testbed) -> &mut Node) {
+fn check_start_on_frozen_disk(
+    role: &str,
+    has_connector: bool,
+    select_node: fn(&mut Testbed) -> &mut Node,
+) {
     let mut testbed = create_clean_testbed(1, 1, 200);
-    testbed.add_connectors(1).unwrap();
-    crate::connector::add_forward(&mut testbed, "udp", "video", 0, Default::default());
+    if has_connector {
+        testbed.add_connectors(1).unwrap();
+        crate::connector::add_forward(&mut testbed, "udp", "video", 0, Default::default());
+    }
     let directory = select_node(&mut testbed).state_directory();
     let _mount = Mount::create(&directory);
     testbed.start().unwrap();
@@ -111,8 +117,12 @@ fn check_start_on_frozen_disk(role: &str, select_node: fn(&mut Testbed) -> &mut 
     wait_until("the start", || {
         node.read_log().matches(&format!("{role} started")).count() == 2
     });
-    // The vehicle may still try the previous process.
-    let monitor = wait_for("a feed", || Ok(testbed.connect(0, Service::Monitor).ok())).unwrap();
+    let connect = || testbed.connect(0, Service::Monitor);
+    let monitor = match role {
+        "agent" => connect().unwrap(),
+        // The vehicle may still try the previous process.
+        _ => wait_for("a feed", || Ok(connect().ok())).unwrap(),
+    };
     assert_delivery(&monitor.client, &monitor.server);
     freezer.wait().unwrap();
     wait_until("the status", || status.output().unwrap().status.success());
@@ -121,17 +131,21 @@ fn check_start_on_frozen_disk(role: &str, select_node: fn(&mut Testbed) -> &mut 
 #[test]
 #[ignore = "needs root and a loop device"]
 fn an_agent_that_starts_on_a_frozen_state_disk_carries_its_feed() {
-    check_start_on_frozen_disk("agent", |testbed| &mut testbed.agents[0]);
+    for has_connector in [false, true] {
+        check_start_on_frozen_disk("agent", has_connector, |testbed| &mut testbed.agents[0]);
+    }
 }
 
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_gateway_that_starts_on_a_frozen_state_disk_carries_its_feed() {
-    check_start_on_frozen_disk("gateway", |testbed| &mut testbed.gateways[0]);
+    for has_connector in [false, true] {
+        check_start_on_frozen_disk("gateway", has_connector, |testbed| &mut testbed.gateways[0]);
+    }
 }
 
 #[test]
 #[ignore = "needs root and a loop device"]
 fn a_connector_that_starts_on_a_frozen_state_disk_carries_its_feed() {
-    check_start_on_frozen_disk("connector", |testbed| &mut testbed.connectors[0]);
+    check_start_on_frozen_disk("connector", true, |testbed| &mut testbed.connectors[0]);
 }
