@@ -1,6 +1,6 @@
 # Failovers that no sender can complete within the bound
 
-The bound is 1 s + 3r, for a round trip of r. This arithmetic is a model's, and has had no independent check. The checker excuses none of these cases.
+The bound is 1 s + 3r, for a round trip of r. This arithmetic is a model's. The checker excuses none of these cases.
 
 ## Both gateways fail together
 
@@ -26,8 +26,9 @@ A sender that doubled each handshake packet or probed more often would meet the 
 
 ## A gateway of a direct service falls silent
 
-Until 1.5 s have passed, the vehicle sees the same silence from a pause as from a failure. A pause of that length must close nothing and change no flow's source.
-A move is therefore possible at 1.5 s + r/2 at the earliest, and its first datagram arrives r/2 later. That passes the bound below r = 250 ms. Only a weaker promise on pauses would change this.
+This is open, and not impossible. An open flow waits for the verdict, which is designed to outlast a gateway's pause of 1.5 s. A move within the bound would change a flow's source in such a pause.
+The first version of this page took that for a broken promise. An independent check, by a model, found that the documented promise on pauses concerns connectors.
+It also found that the gateway still sends in `direct_flow_at_uplink_cut`, which no paused one does, so nothing excuses those 4.3 s.
 
 ## What remains avoidable
 

@@ -45,7 +45,7 @@ Of 8,000 unreduced schedules from seed 1625000000, which guided nothing, 16 fail
 
 ## Costs
 
-A gateway that is silent for about half a second and then answers costs each of its vehicles one handshake, unless it reports a queue. A real failure costs none more than before.
+A gateway that is silent for about 0.4 s and then answers costs each of its vehicles one handshake, unless it reports a queue. A real failure costs none more than before.
 On a long link, each silence that reaches its first round costs one Initial packet and its repetitions.
 
 **Tests.** `feeds_on_a_long_link_keep_the_bound_when_both_gateways_crash_together`, `feeds_on_a_long_link_keep_the_bound_when_the_standby_crashes_before_the_primarys_verdict`, `reserve_connection_is_closed_when_the_primary_answers_again`.

@@ -115,7 +115,11 @@ fn lost_packets_cause_no_handshake_and_the_loss_of_one_gateway_only_those_of_its
     testbed.run_for(20 * SECOND);
     assert_eq!(count_handshakes(&mut testbed), previous_count);
     apply_fault(&mut testbed, 0, Fault::Crash);
-    testbed.run_for(10 * SECOND);
+    testbed.run_for(milliseconds(380));
+    assert_eq!(count_handshakes(&mut testbed), previous_count);
+    testbed.run_for(milliseconds(620));
+    assert!(count_handshakes(&mut testbed) <= previous_count + 1);
+    testbed.run_for(9 * SECOND);
     assert_eq!(count_handshakes(&mut testbed), previous_count + 2);
     assert_eq!([0, 1].map(|index| testbed.find_node(index)), [1, 2]);
 }
