@@ -21,7 +21,7 @@ ENTRIES = [
     create_regression("messages.check_new_messages_beside_refused_ones"),
     create_regression("messages.check_order_of_refused_messages"),
     create_regression("messages.check_descriptors_of_refused_messages"),
-    create_regression("messages.check_feed_at_replacement_of_whole_backend"),
+    create_check("messages.check_feed_at_replacement_of_whole_backend", "no gateway knows that the connector has ended", strict=True),
     create_check("messages.check_message_at_replacement_of_whole_backend", "no gateway knows that the connector has ended", strict=True),
 ]
 # fmt: on

@@ -142,7 +142,7 @@ pub struct ConnectorReport {
 #[serde(rename_all = "snake_case", tag = "state")]
 pub enum ConnectorState {
     Answering,
-    /// It has missed several heartbeats, or answers at none of the service's addresses.
+    /// It has missed several heartbeats.
     Silent {
         /// What remains of the service's `failover_timeout_ms`. Reaching 0 counts as a change.
         failover_in_ms: u32,
@@ -151,7 +151,7 @@ pub enum ConnectorState {
     PortClosed,
     /// It has closed its connection or its TCP socket, or another process answers at its address.
     Ended,
-    /// The gateway has never heard it, and has not tried every address yet. A state of a later release is decoded as this one.
+    /// The gateway has never heard it. A state of a later release is decoded as this one.
     #[serde(other)]
     Unknown,
 }

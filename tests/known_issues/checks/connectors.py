@@ -1,5 +1,6 @@
 """What a gateway concludes about the process at a connector's address."""
 
+import copy
 import select
 import signal
 import socket
@@ -201,3 +202,87 @@ def check_message_during_connector_outage(has_trigger: bool) -> None:
     listener = testbed.listeners[SERVICE]
     assert select.select([listener], [], [], 20)[0], "the message was lost"
     assert listener.accept()[0].recv(100) == b"message"
+
+
+def assert_feed_survives_backend_outage(has_other: bool, has_restart: bool) -> None:
+    """A gateway reaches no connector for longer than `failover_timeout_ms`, and then hears the feed's connector after the other one."""
+    testbed = Testbed([SERVICE], connector_count=2 if has_other else 1)
+    testbed.start_agent()
+    vehicle_socket, service_socket = testbed.open_connection(SERVICE)
+    host = find_active_connector(testbed).config["listen"].split(":")[0]
+    [gateway] = testbed.gateways
+    if has_restart:
+        gateway.stop_process()
+    for field in ("saddr", "daddr"):
+        drop_packets(f"ip {field} 127.5.0.0/24")
+    if has_restart:
+        gateway.start_process()
+    time.sleep(4 if has_restart else 8)
+    rules = [
+        f"add rule ip faults input ip {field} {host} drop"
+        for field in ("saddr", "daddr")
+    ]
+    run_shell(f"nft 'flush chain ip faults input; {'; '.join(rules)}'")
+
+    def hears_connector() -> bool:
+        connectors = gateway.get_status()["connectors"]
+        return any(each["state"] == "connected" for each in connectors)
+
+    if has_other:
+        require_condition(hears_connector, "connection to the other connector")
+    run_shell("nft flush ruleset")
+    assert not select.select([vehicle_socket], [], [], 5)[0], "the feed was reset"
+    vehicle_socket.sendall(b"sample")
+    service_socket.settimeout(30)
+    assert service_socket.recv(100) == b"sample"
+
+
+def check_feed_at_return_of_backend_network(has_trigger: bool) -> None:
+    """The time in which a gateway has heard no connector is no reason to leave one."""
+    assert_feed_survives_backend_outage(has_trigger, has_restart=False)
+
+
+def check_feed_at_gateway_start_without_backend_network(has_trigger: bool) -> None:
+    """Neither is it for a gateway that has never heard the feed's connector."""
+    assert_feed_survives_backend_outage(has_trigger, has_restart=True)
+
+
+def check_restart_of_only_gateway_that_lists_connector(has_trigger: bool) -> None:
+    """A feed waits for that gateway, although the other one has an outdated list and offers another connector."""
+    testbed = Testbed([SERVICE], gateway_count=2, connector_count=2, is_started=False)
+    updated, outdated = testbed.gateways
+    old_connector, new_connector = testbed.connectors
+    if has_trigger:
+        outdated.config["services"] = copy.deepcopy(outdated.config["services"])
+        outdated.config["services"][0]["connectors"].pop()
+    for daemon in [new_connector, *testbed.gateways]:
+        daemon.start_process()
+    testbed.start_agent()
+    vehicle_socket, service_socket = testbed.open_connection(SERVICE)
+    old_connector.start_process()
+    time.sleep(6)
+    updated.stop_process(signal.SIGTERM)
+    time.sleep(3)
+    updated.start_process()
+    assert not select.select([vehicle_socket], [], [], 5)[0], "the feed was reset"
+    vehicle_socket.sendall(b"sample")
+    service_socket.settimeout(30)
+    assert service_socket.recv(100) == b"sample"
+
+
+def check_agent_restart_with_change_of_connector(has_trigger: bool) -> None:
+    """A service gets the reset of a crashed agent's connection, although the next agent uses another connector."""
+    testbed = Testbed([SERVICE], connector_count=2)
+    agent = testbed.start_agent()
+    _first_connection = testbed.open_connection(SERVICE)
+    preferred = find_active_connector(testbed)
+    preferred.stop_process()
+    time.sleep(3)
+    _vehicle_socket, service_socket = testbed.open_connection(SERVICE)
+    agent.stop_process()
+    if has_trigger:
+        preferred.start_process()
+    time.sleep(3)
+    agent.start_process()
+    _next_connection = testbed.open_connection(SERVICE)
+    assert select.select([service_socket], [], [], 30)[0], "the service got no reset"

@@ -34,7 +34,6 @@ const REFUSAL_LIFETIME: Duration = Duration::from_secs(600);
 pub struct Connector {
     monitor: Arc<Monitor>,
     pub responders: Responders,
-    pub creation_time: Instant,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -70,7 +69,6 @@ impl Connector {
         Arc::new(Self {
             monitor,
             responders: Responders::default(),
-            creation_time: Instant::now(),
             _task: AbortOnDropHandle::new(task),
         })
     }
@@ -99,6 +97,11 @@ impl Connector {
 
     pub fn is_silent(&self) -> bool {
         self.inspect_state(|state| state.is_silent)
+    }
+
+    /// How much longer other connectors may stay silent from an outage that has ended at this one.
+    pub fn get_recovery_time(&self) -> Duration {
+        self.monitor.get_recovery_time()
     }
 
     pub fn has_stop_record(&self, instance: InstanceId) -> bool {

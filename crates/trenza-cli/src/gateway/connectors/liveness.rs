@@ -12,6 +12,9 @@ const SILENCE_THRESHOLD: Duration = Duration::from_millis(300);
 /// An ICMP error alone needs a longer silence. A connector whose heartbeats are not acknowledged
 /// probes only every 200 ms, for 2 s.
 const ICMP_THRESHOLD: Duration = Duration::from_millis(500);
+/// After an outage, a live process is heard within this time. It covers a dial that times out and the
+/// delay before the next.
+const MAX_RECOVERY_TIME: Duration = Duration::from_secs(3);
 
 /// The gateway's TCP connection to the connector's `liveness_port`.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -42,6 +45,7 @@ pub struct Liveness {
     is_port_closed: bool,
     /// Whether a packet has followed such an error during this silence.
     has_false_errors: bool,
+    recovery_time: Duration,
 }
 
 impl Liveness {
@@ -52,10 +56,16 @@ impl Liveness {
         let elapsed = elapsed.min(2 * TICK_INTERVAL);
         self.silence += elapsed;
         self.idle_time += elapsed;
+        self.recovery_time = self.recovery_time.saturating_sub(elapsed);
         if has_packet {
             self.idle_time = Duration::ZERO;
             self.has_false_errors |= std::mem::take(&mut self.is_port_closed);
             if !is_stalled {
+                if self.is_silent() {
+                    // Retries back off, so their interval is at most the outage's length.
+                    let duration = self.silence.min(MAX_RECOVERY_TIME);
+                    self.recovery_time = self.recovery_time.max(duration);
+                }
                 (self.silence, self.has_false_errors) = (Duration::ZERO, false);
             }
         }
@@ -63,6 +73,11 @@ impl Liveness {
 
     pub fn silence(&self) -> Duration {
         self.silence
+    }
+
+    /// How much longer other addresses may stay silent from an outage that has ended at this one.
+    pub fn recovery_time(&self) -> Duration {
+        self.recovery_time
     }
 
     pub fn is_silent(&self) -> bool {
@@ -123,6 +138,22 @@ mod tests {
             liveness.record_probe(true);
             liveness.advance(TICK_INTERVAL, true, is_stalled);
             assert_eq!(run_silence(liveness).is_some(), has_verdict);
+        }
+    }
+
+    #[test]
+    fn the_recovery_time_is_the_length_of_the_silence_up_to_a_limit() {
+        for (silent_tick_count, expected_ms) in [(2, 0), (10, 500), (400, 3000)] {
+            let mut liveness = Liveness::default();
+            for _ in 0..silent_tick_count {
+                liveness.advance(TICK_INTERVAL, false, true);
+            }
+            liveness.advance(Duration::ZERO, true, false);
+            assert_eq!(liveness.recovery_time().as_millis(), expected_ms);
+            for _ in 0..expected_ms / TICK_INTERVAL.as_millis() {
+                liveness.advance(TICK_INTERVAL, true, false);
+            }
+            assert_eq!(liveness.recovery_time(), Duration::ZERO);
         }
     }
 

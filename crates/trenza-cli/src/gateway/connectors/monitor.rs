@@ -111,6 +111,10 @@ impl Monitor {
         self.liveness.lock().unwrap().silence()
     }
 
+    pub fn get_recovery_time(&self) -> Duration {
+        self.liveness.lock().unwrap().recovery_time()
+    }
+
     pub fn inspect_state<T>(&self, inspect: impl FnOnce(&State) -> T) -> T {
         inspect(&self.state.lock().unwrap())
     }

@@ -147,31 +147,21 @@ impl ConnectorService {
     }
 
     pub fn create_report(&self, instance: InstanceId, is_answer: bool) -> ConnectorReport {
-        let state = match self.get_state(instance) {
-            ConnectorState::Unknown => self.describe_unknown_instance(),
-            state => state,
-        };
+        let mut state = self.get_state(instance);
         let is_alternative = |connector: &Arc<Connector>| {
             (connector.get_preference(&self.config.name, None)).is_some_and(Preference::is_serving)
         };
+        let recovery_time = (self.list_connectors().into_iter().filter(is_alternative))
+            .map(|connector| connector.get_recovery_time())
+            .min();
+        // After an outage of the gateway's own network, it hears one connector before the others.
+        if let (ConnectorState::Silent { .. }, Some(time)) = (state, recovery_time) {
+            state = state.max(describe_silence(time, Duration::ZERO));
+        }
         ConnectorReport {
             state,
-            has_alternative: state != ConnectorState::Answering
-                && self.list_connectors().iter().any(is_alternative),
+            has_alternative: state != ConnectorState::Answering && recovery_time.is_some(),
             is_answer,
-        }
-    }
-
-    /// A process that this gateway has never heard has been silent for as long as it has watched every
-    /// address. That ends no stream while another gateway hears it.
-    fn describe_unknown_instance(&self) -> ConnectorState {
-        let connectors = self.list_connectors();
-        let is_starting = self.names.iter().any(|name| name.is_starting());
-        match connectors.iter().map(|each| each.creation_time).max() {
-            Some(time) if !is_starting => {
-                describe_silence(self.config.failover_timeout, time.elapsed())
-            }
-            _ => ConnectorState::Unknown,
         }
     }
 
