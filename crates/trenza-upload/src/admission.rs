@@ -1,8 +1,9 @@
 //! Bounds the files of several parts that a node receives at once, and so its memory behind a slow store.
 //!
-//! Invariant: each connection may always run one such file, so no vehicle waits for another. Its further
-//! files share the node's slots. One that waits takes no memory, since its sender awaits the first
-//! report. A smaller file must never wait here: its content would fill the transport's buffers.
+//! Invariant: each connection may always run one long and one short such file, so no vehicle waits for
+//! another, and no report for a recording. Its further files share the node's slots. One that waits takes
+//! no memory, since its sender awaits the first report. A file of one part must never wait here: its
+//! content would fill the transport's buffers.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,17 +14,23 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// The node has one shared slot for each multiple of this in its limit on buffered bytes.
 const BYTES_PER_SLOT: u64 = 4 << 20;
 
+/// A file up to this size counts as short.
+const MAX_SHORT_SIZE: u64 = 16 << 20;
+
+/// A connection's ID, and whether its files are short.
+type SlotKey = (u64, bool);
+
 pub struct UploadAdmission {
     shared_slots: Arc<Semaphore>,
-    /// By connection ID, each with its number of running and waiting uploads.
-    own_slots: Mutex<HashMap<u64, (Arc<Semaphore>, usize)>>,
+    /// Each has its number of running and waiting uploads.
+    own_slots: Mutex<HashMap<SlotKey, (Arc<Semaphore>, usize)>>,
     waiting_count: AtomicU64,
 }
 
 /// One upload's right to buffer content.
 pub struct UploadPermit<'a> {
     admission: &'a UploadAdmission,
-    connection_id: u64,
+    key: SlotKey,
     /// `None` while it waits.
     permit: Option<OwnedSemaphorePermit>,
 }
@@ -43,18 +50,19 @@ impl UploadAdmission {
     }
 
     /// Waits in order of arrival. Cancel-safe.
-    pub async fn admit_upload(&self, connection_id: u64) -> UploadPermit<'_> {
+    pub async fn admit_upload(&self, connection_id: u64, size: u64) -> UploadPermit<'_> {
+        let key = (connection_id, size <= MAX_SHORT_SIZE);
         let own_slot = {
             let mut slots = self.own_slots.lock().unwrap();
             let (slot, count) =
-                (slots.entry(connection_id)).or_insert_with(|| (Arc::new(Semaphore::new(1)), 0));
+                (slots.entry(key)).or_insert_with(|| (Arc::new(Semaphore::new(1)), 0));
             *count += 1;
             Arc::clone(slot)
         };
         self.waiting_count.fetch_add(1, Relaxed);
         let mut permit = UploadPermit {
             admission: self,
-            connection_id,
+            key,
             permit: None,
         };
         let result = tokio::select! {
@@ -74,9 +82,9 @@ impl Drop for UploadPermit<'_> {
             self.admission.waiting_count.fetch_sub(1, Relaxed);
         }
         let mut slots = self.admission.own_slots.lock().unwrap();
-        match slots.get_mut(&self.connection_id) {
+        match slots.get_mut(&self.key) {
             Some((_, count @ 2..)) => *count -= 1,
-            _ => drop(slots.remove(&self.connection_id)),
+            _ => drop(slots.remove(&self.key)),
         }
     }
 }
@@ -91,11 +99,19 @@ mod tests {
     fn a_connections_first_file_needs_no_shared_slot() {
         let (admission, mut permits) = (UploadAdmission::new(BYTES_PER_SLOT), Vec::new());
         for (connection_id, expected) in [(1, true), (1, true), (1, false), (2, true), (2, false)] {
-            let permit = admission.admit_upload(connection_id).now_or_never();
+            let permit = admission
+                .admit_upload(connection_id, u64::MAX)
+                .now_or_never();
             assert_eq!(permit.is_some(), expected);
             permits.extend(permit);
         }
-        let mut waiting = Box::pin(admission.admit_upload(2));
+        assert!(
+            admission
+                .admit_upload(2, MAX_SHORT_SIZE)
+                .now_or_never()
+                .is_some()
+        );
+        let mut waiting = Box::pin(admission.admit_upload(2, u64::MAX));
         assert!(waiting.as_mut().now_or_never().is_none());
         assert_eq!(admission.count_waiting_uploads(), 1);
         permits.remove(1);

@@ -156,8 +156,8 @@ impl UploadReceiver {
         // An attempt that waited during a pause takes no slot until its vehicle has answered.
         let pause_guard = stream.receive.connection().create_pause_guard();
         let connection_id = stream.receive.connection().id();
-        let admission =
-            (manifest.has_several_parts()).then(|| self.admission.admit_upload(connection_id));
+        let admission = (manifest.has_several_parts())
+            .then(|| self.admission.admit_upload(connection_id, manifest.size));
         let permit = tokio::select! {
             biased;
             permit = OptionFuture::from(admission) => permit,
