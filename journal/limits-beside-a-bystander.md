@@ -18,3 +18,11 @@ At `max_connections` and `max_handshakes`, another vehicle's new QUIC connection
 `trenza-lab run scenarios/node_faults.toml --programs --scale 0.25` once left 51,515 messages unread, because its two survivors reach 20,000 descriptors.
 On 1408c05d with the scenario's three gateways, they stopped at 18,899 and 18,914 connections and refused the rest. The returned gateway took 5,109, and **no message was undelivered.**
 That one run shared its machine and was invalid for timing: the generator lagged by 16.9 ms at p99.9, and 9,376 waits passed the bound.
+
+## Other leads
+
+| Lead | Result |
+| --- | --- |
+| The share of UDP source ports across a fleet | It holds. 20 vehicles took all 16,887 shared ports of one source address, and the status warned. Another vehicle's new flows still opened within 60 ms, and no port served two vehicles |
+| Vehicles resend events while a new gateway copies the history | By reading, that is the price of [trusting a peer's cursors](events-behind-a-peers-cursor.md) only after a complete relay: up to 10,000 events, once. Making vehicles wait for the copy would hide their new events for minutes, so it stays |
+| The agent with 10,000 spooled files | Open. A release build takes 37 MiB here, of which 20 are mapped code and 6 are used when idle. The files' records take about 6 MiB, and the allocator 5 more. An immediate purge gives 35 |

@@ -8,11 +8,14 @@
 
 The budget of unconfirmed bytes had the same fault for downloads, and nothing bounded the sum over all vehicles: 256 MiB of windows and 64 MiB unconfirmed for each.
 
-**Fix.** Each session, which is one forward, may use an eighth of its class's budget whatever the others hold. All windows of a connector share 768 MiB beyond 192 KiB for each session, and all unconfirmed bytes 256 MiB beyond 64 KiB for each stream.
-Windows are charged when they are granted, because a service that stops fills all of them at once. The other service now gets 37.6 Mbit/s.
+**Fix.** Each session, which is one forward, may use an eighth of its class's budget whatever the others hold. Windows stop growing once a connector holds 768 MiB unread, and writers wait at 256 MiB unconfirmed, both beyond 64 KiB for each stream.
+The other service now gets 37.6 Mbit/s.
+
+**Failed attempt.** Charging windows when they are granted made the bound strict. An independent check of the change, by a model, showed its price: credit cannot be taken back, so 1,512 idle connections that had each sent 1.2 MB held the total for good,
+and another vehicle got 6 of 40 Mbit/s. The total now counts bytes, so windows that were granted earlier can still fill on top of it.
 
 The first 64 KiB of a stream are the protocol's initial credit. Refusing them would mean not reading an attachment, which blocks the gateway's connection for every vehicle. So the number of connections bounds them.
 
-**Cost.** A session allocates a budget for each class that it uses. Once stopped services hold the total, a forward gets 256 KiB in a round trip.
+**Cost.** A session allocates a budget for each class that it uses. Once stopped services hold the total, a new forward gets 256 KiB in a round trip.
 
 **Tests.** `transfer_beside_stopped_reader`, `writers_of_all_owners_wait_at_the_total_limit`, and those of `resumable/budget.rs`.

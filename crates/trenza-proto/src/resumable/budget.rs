@@ -78,28 +78,32 @@ impl Counters {
     }
 }
 
-/// What the streams of all owners hold beyond their own minimum.
+/// What the streams of all owners hold beyond their initial window. It counts bytes and not credit,
+/// which an idle stream would keep for good.
 #[derive(Debug)]
 pub(super) struct TotalBudget {
-    max_window_bytes: u64,
+    max_unread_bytes: u64,
     max_send_bytes: u64,
-    /// Its lock also orders the changes of every [`Usage::window_bytes`].
-    window_bytes: Mutex<u64>,
+    unread_bytes: AtomicU64,
     send_bytes: AtomicU64,
 }
 
 impl TotalBudget {
-    pub(super) fn new(max_window_bytes: u64, max_send_bytes: u64) -> Self {
+    pub(super) fn new(max_unread_bytes: u64, max_send_bytes: u64) -> Self {
         Self {
-            max_window_bytes,
+            max_unread_bytes,
             max_send_bytes,
-            window_bytes: Mutex::default(),
+            unread_bytes: AtomicU64::default(),
             send_bytes: AtomicU64::default(),
         }
     }
+}
 
-    fn lock_window_bytes(&self) -> MutexGuard<'_, u64> {
-        (self.window_bytes.lock()).unwrap_or_else(PoisonError::into_inner)
+/// A feed stays within its initial window, and so never writes to a `total` that all workers share.
+fn record_total_change(total: &AtomicU64, previous: u64, length: u64) {
+    if previous.max(length) > INITIAL_WINDOW {
+        let change = (length.max(INITIAL_WINDOW)).wrapping_sub(previous.max(INITIAL_WINDOW));
+        total.fetch_add(change, Relaxed);
     }
 }
 
@@ -165,7 +169,8 @@ impl Budget {
     /// Reserves up to `length` bytes of receive window, and returns how many. One call gets at most
     /// a quarter of what is left, so that later streams can grow too.
     pub(super) fn reserve_window(&self, length: u64) -> u64 {
-        let mut total_bytes = self.total.lock_window_bytes();
+        let total_room =
+            (self.total.max_unread_bytes).saturating_sub(self.total.unread_bytes.load(Relaxed));
         let (limit, own_bytes) = (
             self.limits.receive_bytes,
             self.own_usage.window_bytes.load(Relaxed),
@@ -174,8 +179,7 @@ impl Budget {
         let free_length = GUARANTEED_WINDOW_GROWTH.saturating_sub(own_bytes);
         let grant = length
             .min(shared_room.max(self.compute_session_room(limit, own_bytes)))
-            .min(free_length + (self.total.max_window_bytes - *total_bytes) / 4);
-        *total_bytes += grant.saturating_sub(free_length);
+            .min(free_length + total_room / 4);
         for usage in [&self.own_usage, &self.shared_usage] {
             usage.window_bytes.fetch_add(grant, Relaxed);
         }
@@ -183,12 +187,14 @@ impl Budget {
     }
 
     pub(super) fn release_window(&self, length: u64) {
-        if length > 0 {
-            let mut total_bytes = self.total.lock_window_bytes();
-            let own_bytes = self.own_usage.window_bytes.fetch_sub(length, Relaxed);
-            self.shared_usage.window_bytes.fetch_sub(length, Relaxed);
-            *total_bytes -= length.min(own_bytes.saturating_sub(GUARANTEED_WINDOW_GROWTH));
+        for usage in [&self.own_usage, &self.shared_usage] {
+            usage.window_bytes.fetch_sub(length, Relaxed);
         }
+    }
+
+    /// A stream's receive buffer has changed from `previous` to `length` bytes.
+    pub(super) fn record_unread_length(&self, previous: usize, length: usize) {
+        record_total_change(&self.total.unread_bytes, previous as u64, length as u64);
     }
 
     fn compute_session_room(&self, limit: u64, own_bytes: u64) -> u64 {
@@ -214,11 +220,7 @@ impl Budget {
         for usage in [&self.own_usage, &self.shared_usage] {
             (usage.send_bytes).fetch_add(length.wrapping_sub(previous), Relaxed);
         }
-        // A feed thus never writes to the counter that all workers share.
-        if previous.max(length) > INITIAL_WINDOW {
-            let change = (length.max(INITIAL_WINDOW)).wrapping_sub(previous.max(INITIAL_WINDOW));
-            self.total.send_bytes.fetch_add(change, Relaxed);
-        }
+        record_total_change(&self.total.send_bytes, previous, length);
     }
 
     /// When bytes may next be hedged.
@@ -273,37 +275,31 @@ mod tests {
     }
 
     #[test]
-    fn a_session_keeps_its_guarantee_once_other_owners_have_exhausted_the_total() {
+    fn only_unread_bytes_of_other_owners_reduce_a_session_to_its_guarantee() {
         let (_, sessions) = create_sessions();
         assert!(exhaust_windows(&sessions[0]) + exhaust_windows(&sessions[2]) > TOTAL_BYTES);
+        let length = (TOTAL_BYTES + INITIAL_WINDOW) as usize;
+        sessions[0].record_unread_length(0, length);
         assert_eq!(exhaust_windows(&sessions[4]), GUARANTEED_WINDOW_GROWTH);
+        sessions[0].record_unread_length(length, 0);
+        assert!(exhaust_windows(&sessions[4]) > 31 << 20);
     }
 
     proptest! {
         #[test]
-        fn the_total_is_bounded_and_returns_to_zero(
-            steps in prop::collection::vec((0..6usize, 0..4u64 << 20, 0..3u8), 0..400),
+        fn the_totals_follow_the_buffers(
+            steps in prop::collection::vec((0..6usize, 0..256usize << 10), 0..400),
         ) {
-            let (total, sessions) = create_sessions();
-            let (mut windows, mut send_lengths) = ([0; 6], [0; 6]);
-            for (index, length, action) in steps {
-                if action == 0 {
-                    let length = length.min(windows[index]);
-                    sessions[index].release_window(length);
-                    windows[index] -= length;
-                } else {
-                    windows[index] += sessions[index].reserve_window(length);
+            let ((total, sessions), mut lengths) = (create_sessions(), [0; 6]);
+            for (index, length) in steps {
+                let previous = std::mem::replace(&mut lengths[index], length);
+                sessions[index].record_send_length(previous, length);
+                sessions[index].record_unread_length(previous, length);
+                let expected = lengths.map(|each| (each as u64).saturating_sub(INITIAL_WINDOW));
+                for counter in [&total.unread_bytes, &total.send_bytes] {
+                    prop_assert_eq!(counter.load(Relaxed), expected.iter().sum::<u64>());
                 }
-                let previous = std::mem::replace(&mut send_lengths[index], length as usize >> 4);
-                sessions[index].record_send_length(previous, send_lengths[index]);
-                let charged = windows.map(|each| each.saturating_sub(GUARANTEED_WINDOW_GROWTH));
-                prop_assert_eq!(*total.lock_window_bytes(), charged.iter().sum::<u64>());
-                prop_assert!(*total.lock_window_bytes() <= TOTAL_BYTES);
             }
-            for (session, length) in sessions.iter().zip(send_lengths) {
-                session.record_send_length(length, 0);
-            }
-            prop_assert_eq!(sessions[0].get_total_send_capacity(), TOTAL_BYTES);
         }
     }
 }

@@ -147,7 +147,10 @@ impl ReceiveBuffer {
             _ if self.has_fin => return Err(ProtocolViolation("offset past the end")),
             StreamKind::Bytes => return Err(ProtocolViolation("offset leaves a gap")),
             // The datagrams before `offset` have expired.
-            StreamKind::Datagrams(_) => self.bytes.truncate(self.readable_length),
+            StreamKind::Datagrams(_) => {
+                (self.budget).record_unread_length(self.bytes.len(), self.readable_length);
+                self.bytes.truncate(self.readable_length);
+            }
             // Other nodes have read the bytes before `offset`.
             StreamKind::Distributed => {
                 self.consume(self.readable_length);
@@ -183,6 +186,7 @@ impl ReceiveBuffer {
                 .max(length);
             self.bytes.reserve_exact(capacity - self.bytes.len());
         }
+        self.budget.record_unread_length(self.bytes.len(), length);
         self.bytes.extend(data);
         if !matches!(self.kind, StreamKind::Datagrams(_)) {
             self.readable_length = self.bytes.len();
@@ -245,6 +249,7 @@ impl ReceiveBuffer {
     }
 
     pub fn discard_unread(&mut self) {
+        self.budget.record_unread_length(self.bytes.len(), 0);
         (self.bytes, self.readable_length) = (VecDeque::new(), 0);
         self.has_fin = false;
     }
@@ -310,6 +315,7 @@ impl ReceiveBuffer {
     }
 
     fn consume(&mut self, length: usize) {
+        (self.budget).record_unread_length(self.bytes.len(), self.bytes.len() - length);
         self.bytes.drain(..length);
         self.readable_length -= length;
         release_spare_capacity(&mut self.bytes);
@@ -319,6 +325,7 @@ impl ReceiveBuffer {
 impl Drop for ReceiveBuffer {
     fn drop(&mut self) {
         self.budget.release_window(self.window - INITIAL_WINDOW);
+        self.budget.record_unread_length(self.bytes.len(), 0);
     }
 }
 

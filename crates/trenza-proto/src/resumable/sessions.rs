@@ -28,7 +28,8 @@ pub struct SessionLimits {
     /// What the byte streams of one class share, and likewise its datagram streams. All share one
     /// hedge rate. Each session may use an eighth of each size, whatever the others hold.
     pub budget: BudgetLimits,
-    /// Bytes by which the receive windows of all owners may grow, beyond 192 KiB for each session.
+    /// Unread bytes of all owners, beyond 64 KiB for each stream, above which a session's windows grow
+    /// by at most 192 KiB.
     pub total_receive_bytes: u64,
     /// Unconfirmed bytes of all owners, beyond 64 KiB for each stream, above which writers wait.
     pub total_send_bytes: u64,
