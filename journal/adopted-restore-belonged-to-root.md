@@ -6,8 +6,7 @@
 
 **Cause.** The command gave the gateway's user only the root, `.trenza/` and the ID file.
 
-**Fix.** It also changes the owner of what root has in `.trenza/`, of the vehicles' directories, and of their files. It follows no link, stays on the file system, and skips files with a second link.
+**A fix that was undone.** The command changed the owner of root's directories in the store, and of their files. An independent check, by a model, found that a wrong `upload_store` then gave the gateway's user
+unrelated private files of root, silently. That is worse than a visible failure. Refusing such a restore, with the `chown` command in the message, is untried.
 
-**Cost.** One `lstat` for each file at an adoption.
-
-**Test.** `adopt_gives_the_gateways_user_a_restore_that_belongs_to_root`.
+**Test.** `known_issue_adopt_gives_the_gateways_user_a_restore_that_belongs_to_root`.

@@ -12,9 +12,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::geteuid;
-use trenza_linux::trusted_path::{OFlags, create_directories};
-use walkdir::WalkDir;
+use trenza_linux::trusted_path::create_directories;
 
+use super::METADATA_DIRECTORY;
 use super::generation::GenerationReader;
 use super::hidden_store::{lacks_marked_mount, mark_mount_point, retire_hidden_stores};
 use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
@@ -23,7 +23,6 @@ use super::record::{StoreRecord, list_markers, normalize_path, remove_markers};
 use super::revalidation::revalidate_path;
 use super::root::find_conflict;
 use super::root_directory::RootDirectory;
-use super::{METADATA_DIRECTORY, ignore_not_found};
 use crate::mount_table::MountTable;
 use crate::store::claim::{StoreClaim, StoreId};
 
@@ -101,7 +100,6 @@ impl Adoption<'_> {
             // The markers would relate the stores again at the next adoption.
             remove_markers(&root)?;
         }
-        (self.change_tree_owner(&root)).context("cannot give its files to the gateway's user")?;
         self.assign_id(&root, &record, store)
     }
 
@@ -165,58 +163,8 @@ impl Adoption<'_> {
         Ok(store)
     }
 
-    /// A restore that does not preserve owners leaves everything to root. This changes the metadata, the
-    /// vehicles' directories and their files, but no file with a second link, which may be outside the store.
-    fn change_tree_owner(&self, root: &RootDirectory) -> io::Result<()> {
-        if !self.acts_for_owner() {
-            return Ok(());
-        }
-        let root_path = root.join("");
-        let entries = (WalkDir::new(&root_path)
-            .min_depth(1)
-            .same_file_system(true)
-            .into_iter())
-        .filter_entry(|entry| {
-            let name = entry.file_name();
-            entry.path().starts_with(root.join(METADATA_DIRECTORY))
-                || match entry.file_type().is_dir() {
-                    true => {
-                        entry.depth() == 1
-                            && name != "lost+found"
-                            && !name.as_encoded_bytes().starts_with(b".")
-                    }
-                    false => entry.depth() == 2,
-                }
-        });
-        let device = root.get_file().metadata()?.dev();
-        // Gateways and the consumer may remove entries meanwhile.
-        for entry in entries.flatten() {
-            let path = entry
-                .path()
-                .strip_prefix(&root_path)
-                .unwrap_or(entry.path());
-            if (entry.file_type().is_dir() || entry.file_type().is_file())
-                && entry
-                    .path()
-                    .symlink_metadata()
-                    .is_ok_and(|metadata| metadata.uid() == 0)
-                && let Some(file) = ignore_not_found(root.open_entry(path, OFlags::NOFOLLOW))?
-                && let metadata = file.metadata()?
-                && (metadata.uid(), metadata.dev()) == (0, device)
-                && (metadata.is_dir() || metadata.nlink() == 1)
-            {
-                fchown(file, Some(self.owner.uid()), Some(self.owner.gid()))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn acts_for_owner(&self) -> bool {
-        geteuid().is_root() && self.owner.uid() != 0
-    }
-
     fn change_owner(&self, file: &File) -> io::Result<()> {
-        if self.acts_for_owner() && file.metadata()?.uid() == 0 {
+        if geteuid().is_root() && file.metadata()?.uid() == 0 && self.owner.uid() != 0 {
             fchown(file, Some(self.owner.uid()), Some(self.owner.gid()))?;
             file.sync_all()?;
         }
