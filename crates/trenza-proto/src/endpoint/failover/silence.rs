@@ -148,7 +148,11 @@ impl Client {
         let min_rtts = (links.clone())
             .filter(|link| link.route().interface == interface && link.rtt.has_sample())
             .map(|link| link.rtt.min());
+        let is_backup =
+            (links.clone()).any(|link| link.route().interface == interface && link.policy().backup);
         self.search.has_started()
+            // Each lost probe of an idle vehicle would cost a handshake.
+            && (!is_backup || links.clone().any(|link| link.queue.carries_realtime(now)))
             && self.standby.is_required()
             && !self.has_reserve(core)
             && !self.dials.has_application_dials()
