@@ -13,7 +13,8 @@
 | **A possible message waits while the link that was heard last, of the primary and the standby, has failed** | Chosen. No inversion in three runs. A gateway's crash does not delay it, since the standby answers |
 
 The first version sent the messages at the primary's first answer. They then went to a connector that had ended, and were reopened out of order, so the wait counted as a stall.
-An independent check, by a model, found that a direct alarm then took 3.1 s at a plain failover to satellite, instead of 0.5. The wait is now a stall only if a failed link answers first, and that alarm takes 0.6 s.
+An independent check, by a model, found that a direct alarm then took 3.1 s at a plain failover to satellite, instead of 0.5. For a direct service the wait is now a stall only if a failed link answers first, and that alarm takes 0.6 s.
+With that rule for connectors too, another check lost eight messages when the idle link returned before its failure, so a connector is always confirmed.
 
 **Cost.** A message that is written in the round trip after a link's failure waits for the next link's first answer. Open local clients do not.
 

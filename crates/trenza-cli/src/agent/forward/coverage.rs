@@ -112,8 +112,10 @@ impl Forward {
         };
         select_all(pings.chain([poll.boxed()])).await;
         // If a failed link has answered first, that has ended an outage, in which a node may have restarted.
+        // An idle link may also have returned before its failure. Only a connector is confirmed quickly enough for that.
         let has_returned = |link: LinkStats| {
-            link.health != LinkHealth::Failed && !working_routes.contains(&link.route)
+            link.health != LinkHealth::Failed
+                && !(self.is_direct() && working_routes.contains(&link.route))
         };
         let primary = self.dialer.watch_connection().borrow().clone();
         if let Some(primary) = primary

@@ -372,7 +372,7 @@ fn a_message_keeps_the_bound_at_a_failover_to_an_idle_backup_link() {
 /// The idle satellite link takes seconds to fail. A message that left meanwhile would be in doubt after the crash.
 #[test]
 fn messages_early_in_an_outage_outlast_a_crash_in_order_beside_an_idle_backup_link() {
-    for connector_count in [0, 1] {
+    for (connector_count, returning_links) in [(0, &[0, 1][..]), (1, &[0, 1]), (1, &[1])] {
         let (mut testbed, mut feed) = start_testbed_with_idle_satellite(connector_count);
         set_outages(&mut testbed, &[1], &Direction::BOTH);
         assert_delivery(&feed.client, &feed.server);
@@ -391,7 +391,7 @@ fn messages_early_in_an_outage_outlast_a_crash_in_order_beside_an_idle_backup_li
         node.send_signal(Signal::KILL).unwrap();
         node.process.as_mut().unwrap().wait_for_exit().unwrap();
         node.start().unwrap();
-        set_outages(&mut testbed, &[0, 1], &[]);
+        set_outages(&mut testbed, returning_links, &[]);
         for index in 0..10 {
             assert_eq!(
                 read_to_end(&testbed.accept(Service::Records).unwrap()),
