@@ -10,7 +10,7 @@
 
 With a request every 0.8 s for the whole idle timeout, the programs still used 810 MB a month from 400 to 520 s after the crash. So after two minutes they are 2.8 s apart.
 
-**Still open.** That window had 756 MB in one run and 810 MB in another, against 621 without the crash. Echo requests explain under half of the difference, and the rest is not traced. The simulated library stays under 700 MB.
+**Still open.** That window had 756 MB in one run and 810 and 823 MB in two on a later build, against 621 without the crash. Echo requests explain under half of the difference, and the rest is not traced. The simulated library stays under 700 MB.
 
 **Cost.** That handshake starts one round trip later. A server that ignores echo requests is dialled every 30 minutes; release 0.5 answers them.
 

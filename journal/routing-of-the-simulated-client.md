@@ -22,4 +22,4 @@ Moving the whole session instead would have needed a checker that excuses those 
 - With `connection_layout = "per_flow"`, each feed has its own connection, as in a library program. The agent's feeds share one, so after a failover they need one handshake and not one each.
 - Only scenarios with `movable_feeds = true` have this routing, as every random schedule does. The scenario files keep their client. With it in all of them, three tests of overloaded gateways failed in a build with other changes too, one with 2,112 stalls. That was not traced.
   A demotion there costs a handshake, as in the agent, and also leaves an idle connection that the agent would close.
-  An independent check, by a model, then found one stall with that setting on busy gateways (seed 7005), and 112 instead of 7 behind an upstream queue of 5 s (seed 7003).
+  An independent check, by a model, then found one stall with that setting on busy gateways (seed 7005), and on four seeds with an upstream queue of 5 s, 112, 14, 102 and 32 instead of 7, 24, 136 and 16. One of those had 8 after the queue's end.

@@ -304,7 +304,7 @@ fn a_message_is_not_sent_to_a_silent_connector_that_then_crashes() {
 /// The service has the message, and no report of that reaches the agent.
 #[test]
 fn a_delivered_message_is_not_repeated_after_a_stop_or_a_crash() {
-    for is_planned in [false, true] {
+    for (is_planned, is_in_doubt) in [(false, true), (true, true), (false, false), (true, false)] {
         let mut testbed = start_connector_testbed(1, 1);
         let mut client = testbed.dial(0, Service::Records).unwrap();
         let server = testbed.accept(Service::Records).unwrap();
@@ -318,12 +318,15 @@ fn a_delivered_message_is_not_repeated_after_a_stop_or_a_crash() {
             testbed.connectors[0].kill();
             testbed.connectors[0].start().unwrap();
         }
-        // Until then, the gateway would repeat the connector's report, which proves the delivery.
-        wait_for_status(&testbed.gateways[0], "/services/1/active_count", 0);
+        if is_in_doubt {
+            // Until then, the gateway may repeat the connector's report, which proves the delivery.
+            wait_for_status(&testbed.gateways[0], "/services/1/active_count", 0);
+        }
         set_outages(&mut testbed, &[0], &[]);
 
+        wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
         wait_until("the count of the message in doubt", || {
-            count_dropped_messages(&testbed) == 1
+            !is_in_doubt || count_dropped_messages(&testbed) == 1
         });
         let client = testbed.dial(0, Service::Records);
         client.unwrap().write_all(b"second").unwrap();
