@@ -49,4 +49,4 @@ A gateway that is silent for about 0.4 s and then answers costs each of its vehi
 On a long link, each silence that reaches its first round costs one Initial packet and its repetitions.
 
 **Tests.** `feeds_on_a_long_link_keep_the_bound_when_both_gateways_crash_together`, `feeds_on_a_long_link_keep_the_bound_when_the_standby_crashes_before_the_primarys_verdict`, `reserve_connection_is_closed_when_the_primary_answers_again`.
-An independent check, by a model, found that this doubled or tripled an idle vehicle's data on a lossy satellite link. A backup link now dials so only while it carries `realtime` data (`lost_probes_on_the_backup_link_of_an_idle_vehicle_cause_few_handshakes`).
+An independent check, by a model, found that this doubled or tripled an idle vehicle's data on a lossy satellite link. A backup link now dials so only while it carries `realtime` data (`idle_usage_on_lossy_satellite`). The simulated library did not show the difference.

@@ -19,6 +19,7 @@ ENTRIES = [
     create_regression("standby.check_standby_site_on_backup_links"),
     create_regression("idle_usage.check_idle_usage_with_link_costs"),
     create_regression("idle_usage.check_idle_usage_with_dead_gateway"),
+    create_regression("idle_usage.check_idle_usage_on_lossy_satellite"),
 ]
 # fmt: on
 

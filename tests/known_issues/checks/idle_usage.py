@@ -45,6 +45,18 @@ def check_idle_usage_with_dead_gateway(has_trigger: bool) -> None:
     assert usage_mb <= 1400, f"the modems carry {usage_mb:.0f} MB a month"
 
 
+def check_idle_usage_on_lossy_satellite(has_trigger: bool) -> None:
+    """Lost probes cause no handshakes, so a satellite link alone carries under 2,300 MB a month. Without loss, 700 MB are normal."""
+    testbed, modem = Testbed([FEED, RECORDS], gateway_count=4), Link(40)
+    satellite = Link(650, is_backup=True)
+    testbed.start_agent([modem, satellite])
+    time.sleep(10)
+    modem.is_blocked, satellite.loss_probability = True, 0.05 * has_trigger
+    time.sleep(15)
+    usage_mb = measure_monthly_usage_mb([satellite], 120)
+    assert usage_mb <= 2300, f"the satellite link carries {usage_mb:.0f} MB a month"
+
+
 def check_idle_usage_with_connection_on_former_gateway(has_trigger: bool) -> None:
     """Two idle modems carry under 1,400 MB a month while a direct connection stays on a gateway that the vehicle has left."""
     service = Service(7000, "realtime")

@@ -113,17 +113,6 @@ fn known_issue_idle_vehicle_with_only_lossy_links_stays_within_its_monthly_budge
 }
 
 #[test]
-fn lost_probes_on_the_backup_link_of_an_idle_vehicle_cause_few_handshakes() {
-    let (mut network, _) = start_vehicle(3.0);
-    (0..2).for_each(|index| network.set_black_hole(index, true));
-    network.run_for(Duration::from_secs(60));
-    let previous_count = network.client.stats().handshakes;
-    network.run_for(Duration::from_secs(1800));
-    let count = network.client.stats().handshakes - previous_count;
-    assert!(count < 5, "count = {count}");
-}
-
-#[test]
 fn failure_of_a_spare_modem_is_noticed_sooner_with_a_feed() {
     for (has_feed, timeout_ms) in [(true, 3000), (false, 26_000)] {
         let (mut network, pair) = start_vehicle(0.0);
