@@ -50,3 +50,9 @@ On a long link, each silence that reaches its first round costs one Initial pack
 
 **Tests.** `feeds_on_a_long_link_keep_the_bound_when_both_gateways_crash_together`, `feeds_on_a_long_link_keep_the_bound_when_the_standby_crashes_before_the_primarys_verdict`, `reserve_connection_is_closed_when_the_primary_answers_again`.
 An independent check, by a model, found that this doubled or tripled an idle vehicle's data on a lossy satellite link. A backup link now dials so only while it carries `realtime` data (`idle_usage_on_lossy_satellite`). The simulated library did not show the difference.
+
+## A failover moved direct forwards twice
+
+The project's own tests found this. At 3% loss, one lost packet of the standby lets the reserve replace it, up to three times before the primary's verdict. The verdict then chose the new standby,
+although the direct forwards had already moved to the former one. `a_dead_gateway_resets_both_ends_and_new_connections_reach_another` failed 12 of 24 runs, and none of 12 without the reserve.
+The successor is now a gateway at which the application has connections, and otherwise the standby. That passed 36 of 36. Each of those replacements still costs a handshake.

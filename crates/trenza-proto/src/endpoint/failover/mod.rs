@@ -212,8 +212,9 @@ impl Client {
         monitor: &mut FailoverMonitor,
     ) -> Comparison {
         let mut connected: Gateways = self.list_alternatives(core, gateway).collect();
-        // The last one that answers is the successor, and streams have already moved to the standby.
-        connected.sort_by_key(|other| Some(*other) == self.standby.gateway());
+        // The last one that answers is the successor, and streams have already moved to these.
+        let is_standby = |other: PeerId| Some(other) == self.standby.gateway();
+        connected.sort_by_key(|other| (core.has_member_in_service(*other), is_standby(*other)));
         // A slow link may still be changing to the node's other address when a fast one has its evidence.
         let has_handshake = (self.list_interfaces())
             .filter(|(_, policy)| monitor.shortfall.is_relevant(*policy))
