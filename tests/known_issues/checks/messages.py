@@ -163,10 +163,12 @@ def check_large_message_at_gateway_stop(
     message = bytes(2_000_000 if has_trigger else 50_000)
     send_message(message)
     connection, _ = testbed.listeners[service].accept()
-    connection.recv(1)
+    reader = connection.makefile("rb")
+    # Until a connector has confirmed 64 KiB, the agent keeps a copy, and waits for the successor's stop record.
+    start = reader.read(96 << 10 if has_connector else 1)
     (testbed.connectors + testbed.gateways)[0].stop_process(signal.SIGTERM)
     with contextlib.suppress(ConnectionResetError):
-        assert 1 + len(connection.makefile("rb").read()) == len(message)
+        assert len(start) + len(reader.read()) == len(message)
         return
     assert wait_until(lambda: get_forward_status(agent)["dropped_message_count"], 10), (
         "the lost message is not in dropped_message_count"
