@@ -165,7 +165,7 @@ def check_large_message_at_gateway_stop(
     connection, _ = testbed.listeners[service].accept()
     reader = connection.makefile("rb")
     # Until a connector has confirmed 64 KiB, the agent keeps a copy, and waits for the successor's stop record.
-    start = reader.read(96 << 10 if has_connector else 1)
+    start = reader.read(96 << 10 if has_connector and has_trigger else 1)
     (testbed.connectors + testbed.gateways)[0].stop_process(signal.SIGTERM)
     with contextlib.suppress(ConnectionResetError):
         assert len(start) + len(reader.read()) == len(message)
