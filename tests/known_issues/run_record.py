@@ -5,21 +5,27 @@ Exits with 0 if no rule is broken, 11 if one is, and another code if the set-up 
 
 import argparse
 import dataclasses
+import os
 import pickle
 import shutil
 import sys
 from pathlib import Path
 
 from exit_codes import KNOWN_FAILURE_CODE
-from isolation import open_output_directory, run_isolated
+from isolation import INNER_VARIABLE, open_output_directory, run_isolated
 from recorder.options import FAULT_GROUPS, PROCESS_FAULTS, Options
 from recorder.record import Record, Route
 from recorder.safety import check_safety, count_deliveries, list_lost_messages
 from recorder.timing import check_timing
-from recorder.violations import format_report
+from recorder.violations import describe_operations, format_report
 
 # The set-up, the repair of the last faults, and the check.
 EXTRA_TIMEOUT_S = 300
+
+
+def resolve_path(argument: str) -> str:
+    """A relative `argument` begins in the directory in which the user has started the script."""
+    return argument and str(Path(os.environ.get(INNER_VARIABLE, ""), argument))
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -35,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
         "gap_s": "the mean time between two faults of a group",
         "max_fault_s": "the longest fault of a process; an outage of a vehicle can last twice as long",
         "settle_timeout_s": "the longest wait for uploads and messages after the load",
+        "overload_factor": "if not 0, the busiest gateway gets this share of the CPU time that it has used, for a third of the duration",
     }
     types = {each.name: each.type for each in dataclasses.fields(Options)}
     for name, description in descriptions.items():
@@ -42,6 +49,17 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(
             option, type=types[name], default=getattr(Options, name), help=description
         )
+    parser.add_argument(
+        "--renew-certificates",
+        action="store_true",
+        help="all certificates expire during the run, and are renewed before that; needs faketime",
+    )
+    parser.add_argument(
+        "--previous-executable",
+        type=resolve_path,
+        default="",
+        help="all daemons start with this program, and are upgraded in turn",
+    )
     routes = [route.value for route in Route]
     parser.add_argument("--routes", nargs="+", choices=routes, default=routes)
     parser.add_argument(
@@ -83,6 +101,8 @@ def report_violations(record: Record, is_safety_only: bool) -> bool:
     unused_services = [name for name, count in counts.items() if count == 0]
     lag_s = max((end - start for start, end in record.lags), default=0)
     print(format_report(record, violations))
+    for line in describe_operations(record):
+        print(line)
     print(f"deliveries: {dict(counts)}; none for {unused_services}")
     print(
         f"{len(record.connections)} connections, {len(list_lost_messages(record))} lost messages, "

@@ -1,6 +1,8 @@
 """The tunnel's testbed with two sites, services on every route, and `trenza emulate` for the links."""
 
 import random
+import shutil
+from pathlib import Path
 
 from checks.emulator import EmulatedLink, Emulator
 from checks.tunnel_testbed import (
@@ -15,14 +17,15 @@ from checks.tunnel_testbed import (
 from relay import GATEWAY_PORT
 from testbed import (
     CONNECTOR_PORT,
+    TRENZA,
     Daemon,
     Service,
     add_filter_rule,
     require_condition,
-    run_cert,
     run_shell,
 )
 
+from recorder.certificates import SERVER_ADDRESS, Authority
 from recorder.options import Options
 from recorder.record import BACKEND_NODE, RecordedService, Route
 
@@ -78,10 +81,23 @@ def get_listen_host(node: Daemon) -> str:
     return str(node.config["listen"].partition(":")[0])
 
 
+def install_executable(daemon: Daemon, source: str) -> None:
+    """A connector gets a copy, since an upgrade in place executes the file at its own path."""
+    if daemon.role == "connector":
+        path = Path.cwd() / f"{daemon.name}.trenza"
+        shutil.copy(source, f"{path}.new")
+        source = str(Path(f"{path}.new").replace(path))
+    daemon.executable = source
+
+
 class Cluster(TunnelTestbed):
     """Nodes alternate between the sites, and all gateways share one store."""
 
     def __init__(self, options: Options) -> None:
+        self.authority = Authority(options.previous_executable or TRENZA, options)
+        self.authority.issue_certificate("gateway", "gateway.test")
+        for index in range(options.connector_count):
+            self.authority.issue_certificate("connector", f"connector-{index}")
         super().__init__(options.gateway_count, options.connector_count)
         self.recorded_services = list_services(options.routes)
         self.has_tunnel = Route.TUNNEL in options.routes
@@ -95,12 +111,17 @@ class Cluster(TunnelTestbed):
             self.configure_connector(connector)
         for gateway in self.gateways:
             self.configure_gateway(gateway)
+            if options.renew_certificates:
+                gateway.config["certificate_server"] = SERVER_ADDRESS
         generator = random.Random(options.seed)
         self.links = [
             draw_links(generator, each) for each in range(options.vehicle_count)
         ]
         for links in self.links:
             self.add_vehicle(links)
+        self.daemons = self.gateways + self.connectors + self.agents
+        for daemon in self.daemons if options.previous_executable else []:
+            install_executable(daemon, options.previous_executable)
 
     def configure_node(self, node: Daemon, route: Route) -> None:
         node.config["site"] = SITES[node.index % len(SITES)]
@@ -108,6 +129,7 @@ class Cluster(TunnelTestbed):
             {
                 "name": Service(each.port).name,
                 each.protocol: f"{get_service_host(node)}:{each.port}",
+                "proxy_protocol": each.has_proxy_header,
             }
             for each in self.recorded_services
             if each.route == route
@@ -143,8 +165,8 @@ class Cluster(TunnelTestbed):
 
     def add_vehicle(self, links: list[EmulatedLink]) -> None:
         index = len(self.agents)
-        run_cert(
-            *f"issue --role vehicle --name agent-{index} --network 10.64.{index}.0/24".split()
+        self.authority.issue_certificate(
+            "vehicle", f"agent-{index}", "--network", f"10.64.{index}.0/24"
         )
         rules = [
             {"remote_port": each.port, "class": each.class_name}
@@ -179,6 +201,14 @@ class Cluster(TunnelTestbed):
                 lambda agent=agent: get_tunnel_status(agent)["peer_count"],
                 f"tunnel of {agent.name}",
             )
+
+    def get_dropped_counts(self, agent: Daemon) -> dict[tuple[int, int], int]:
+        """Each forward's `dropped_message_count` by vehicle and port, or none if `agent` does not answer."""
+        forwards = (agent.get_status() or {}).get("forwards", [])
+        return {
+            (agent.index, service.port): forward.get("dropped_message_count", 0)
+            for service, forward in zip(self.services, forwards, strict=False)
+        }
 
     def get_service_hosts(self, service: RecordedService) -> dict[str, str]:
         """The address of each node's instance of `service`."""

@@ -16,6 +16,7 @@ from recorder.record import (
     Fault,
     FinalState,
     Outcome,
+    Overload,
     Read,
     Record,
     RecordedService,
@@ -222,6 +223,42 @@ def lose_uncounted_message_at_crash(record: Record) -> None:
 def hold_message_until_agent_crash(record: Record) -> None:
     lose_counted_message(record)
     add_crash(record, AGENT, START_TIME + 4)
+
+
+@register_defect("uncounted message at an exit")
+def omit_count_of_held_message(record: Record) -> None:
+    hold_message_until_agent_crash(record)
+    record.dropped_counts.clear()
+
+
+@register_defect("delivered message counted")
+def count_delivered_message(record: Record) -> None:
+    record.dropped_counts[0, record.connections[MESSAGE].service.port] = 1
+
+
+@register_defect("wrong vehicle name")
+def name_other_vehicle(record: Record) -> None:
+    record.connections[REQUEST].vehicle_names.add("agent-1")
+
+
+@register_defect("certificate not renewed")
+def keep_expired_certificate(record: Record) -> None:
+    record.final_states[AGENT] = FinalState(True, 0, has_valid_certificate=False)
+
+
+@register_defect("no service after the expiry")
+def refuse_vehicle_after_expiry(record: Record) -> None:
+    record.expiry_time = MIDDLE_TIME
+
+
+@register_defect("program not upgraded")
+def keep_previous_program(record: Record) -> None:
+    record.final_states[CONNECTOR] = FinalState(True, 0, is_upgraded=False)
+
+
+@register_defect("no overload")
+def apply_sufficient_quota(record: Record) -> None:
+    record.overload = Overload(GATEWAY, 1, START_TIME, MIDDLE_TIME, throttled_s=1)
 
 
 @register_defect("unknown input")

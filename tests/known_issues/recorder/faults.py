@@ -10,7 +10,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequen
 from functools import partial
 
 from checks.emulator import format_link_name
-from testbed import Daemon
+from testbed import TRENZA, Daemon
 
 from recorder.cluster import (
     DROP_DSCP,
@@ -18,9 +18,11 @@ from recorder.cluster import (
     Cluster,
     get_listen_host,
     get_service_host,
+    install_executable,
 )
 from recorder.options import Options
-from recorder.record import Fault, Record, Route, format_link
+from recorder.overload import count_overload_packets, limit_cpu_time
+from recorder.record import Fault, Overload, Record, Route, format_link
 from recorder.timeline import is_reachable
 
 LINK_FAULTS = (
@@ -35,6 +37,13 @@ LINK_FAULTS = (
 SITE_FAULTS = ("kill", "pause", "isolate", "partition")
 # The emulator's public addresses.
 NAT_NETWORK = "127.128.0.0/14"
+# Shares of `duration_s`.
+OVERLOAD_START, OVERLOAD_DURATION = 0.3, 1 / 3
+UPGRADE_INTERVALS = {
+    "gateway": (0.05, 0.45),
+    "connector": (0.45, 0.6),
+    "agent": (0.6, 0.95),
+}
 Injection = Callable[[str, random.Random], Awaitable[None]]
 # A gateway, and the node from which it is cut off, or None for the vehicles.
 Cut = tuple[Daemon, Daemon | None]
@@ -69,17 +78,21 @@ class FaultInjector:
         self.network_lock = asyncio.Lock()
         self.rules: list[str] = []
         self.routed_connector = cluster.connectors[0]
+        # Those that get faults of their own.
+        self.gateways = list(cluster.gateways)
 
     async def run_loops(self) -> None:
         """Returns after `duration_s`, once every fault is repaired."""
         await self.apply_rules()
         process_faults = self.options.process_faults
-        agent_faults = [each for each in process_faults if each not in ("cut", "power")]
+        # A renewed certificate is in the state directory, so its loss would lock the vehicle out.
+        excluded = ["cut", "power", *["replace"] * self.options.renew_certificates]
+        agent_faults = [each for each in process_faults if each not in excluded]
         loops: list[tuple[str, Sequence[str], Injection]] = [
             (
                 "gateway",
                 process_faults,
-                partial(self.disturb_daemon, self.cluster.gateways),
+                partial(self.disturb_daemon, self.gateways),
             ),
             (
                 "connector",
@@ -262,6 +275,10 @@ class FaultInjector:
                 await asyncio.sleep(duration_s)
                 daemon.process.send_signal(signal.SIGCONT)
                 return
+            if daemon.role == "agent":
+                self.record.earlier_dropped_counts.update(
+                    await asyncio.to_thread(self.cluster.get_dropped_counts, daemon)
+                )
             async with contextlib.AsyncExitStack() as stack:
                 if kind == "power":
                     await stack.enter_async_context(
@@ -277,6 +294,46 @@ class FaultInjector:
             if kind == "replace":
                 shutil.rmtree(daemon.config["state_directory"])
             await asyncio.to_thread(daemon.start_process)
+
+    async def overload_gateway(self, gateway: Daemon, core_count: float) -> None:
+        """`gateway` has used `core_count` cores. Meanwhile it gets only the faults of its site, unless it is the only one."""
+        await asyncio.sleep(OVERLOAD_START * self.options.duration_s)
+        core_limit = self.options.overload_factor * core_count
+        overload = Overload(gateway.name, core_limit, self.record.get_time())
+        self.record.overload = overload
+        if len(self.gateways) > 1:
+            self.gateways.remove(gateway)
+        counter = asyncio.create_task(count_overload_packets(gateway, overload))
+        with limit_cpu_time(gateway, overload):
+            await asyncio.sleep(OVERLOAD_DURATION * self.options.duration_s)
+        counter.cancel()
+        overload.end_time = self.record.get_time()
+        self.gateways[:] = self.cluster.gateways
+
+    async def upgrade_daemon(self, daemon: Daemon) -> None:
+        async with self.lock_targets([daemon.name]):
+            self.record_event("upgrade", daemon.name)
+            await asyncio.to_thread(install_executable, daemon, TRENZA)
+            if daemon.role == "connector":
+                daemon.process.send_signal(signal.SIGUSR2)
+                await asyncio.sleep(2)
+            else:
+                await self.fail_process(daemon, "stop", 0)
+
+    async def upgrade_daemons(self) -> None:
+        """Follows the order of docs/upgrades.md. Only the agents' upgrades overlap."""
+        self.cluster.authority.executable = TRENZA
+        start_time = self.record.get_time()
+        async with asyncio.TaskGroup() as group:
+            for role, (first, last) in UPGRADE_INTERVALS.items():
+                daemons = [each for each in self.cluster.daemons if each.role == role]
+                for daemon in daemons:
+                    share = first + (last - first) * daemon.index / len(daemons)
+                    due_time = start_time + share * self.options.duration_s
+                    await asyncio.sleep(due_time - self.record.get_time())
+                    task = group.create_task(self.upgrade_daemon(daemon))
+                    if role != "agent":
+                        await task
 
     def list_host_cuts(self, node: Daemon) -> list[Cut]:
         cuts: list[Cut] = [

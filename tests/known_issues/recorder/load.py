@@ -8,8 +8,6 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from testbed import TRENZA
-
 from recorder.record import RecordedService, Upload, compute_hash, list_file_names
 from recorder.sockets import Plan, Programs
 
@@ -52,6 +50,16 @@ class VehicleLoad:
             self.start_service_traffic(service)
         self.start_activity("spool", partial(self.upload_file, True), 8, is_serial=True)
         self.start_activity("send", partial(self.upload_file, False), 8, is_serial=True)
+
+    def start_probes(self) -> None:
+        """One more file, and one request on each route, however rare this vehicle's own are."""
+        programs, generator = self.programs, random.Random(self.seed + self.vehicle)
+        programs.spawn_task(self.upload_file(True, generator))
+        for service in programs.cluster.recorded_services:
+            if service.purpose == "request":
+                programs.spawn_task(
+                    programs.run_connection(self.vehicle, service, Plan(100), Plan(100))
+                )
 
     def start_service_traffic(self, service: RecordedService) -> None:
         name, programs = str(service), self.programs
@@ -159,7 +167,8 @@ class VehicleLoad:
         await asyncio.to_thread(write_atomically, path, content)
         if not uses_spool:
             process = await asyncio.create_subprocess_exec(
-                *[TRENZA, "send", "--config", f"{self.agent.name}.toml", str(path)],
+                self.agent.executable,
+                *["send", "--config", f"{self.agent.name}.toml", str(path)],
                 stdout=subprocess.DEVNULL,
                 stderr=subprocess.PIPE,
             )

@@ -24,3 +24,7 @@ class Options:
     max_fault_s: float = 16
     # An agent counts a message 315 s after a node that has lost its state.
     settle_timeout_s: float = 330
+    # The overloaded gateway's share of the CPU time that it has used, or 0 for no overload.
+    overload_factor: float = 0
+    renew_certificates: bool = False
+    previous_executable: str = ""

@@ -4,12 +4,14 @@ import hashlib
 import math
 import random
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 from enum import StrEnum
 from typing import NamedTuple
 
 NEVER = math.inf
 BACKEND_NODE = "backend"
+PROXY_PURPOSES = ("request", "alarm", "samples")
 CONTENT_PERIOD = 1_000_003
 CONTENT = random.Random(0).randbytes(CONTENT_PERIOD) * 2
 
@@ -46,6 +48,10 @@ class RecordedService(NamedTuple):
     protocol: str
     class_name: str
     port: int
+
+    @property
+    def has_proxy_header(self) -> bool:
+        return self.route != Route.TUNNEL and self.purpose in PROXY_PURPOSES
 
     def __str__(self) -> str:
         return f"{self.purpose}-{self.route}"
@@ -110,7 +116,10 @@ class Flow:
 
 @dataclass
 class ServiceFlow(Flow):
+    """`vehicle_names` are those that the service got in PROXY headers."""
+
     service: RecordedService
+    vehicle_names: set[str] = field(default_factory=set, kw_only=True)
 
 
 @dataclass
@@ -188,9 +197,23 @@ class Fault:
     exit_code: int | None = None
 
 
+@dataclass
+class Overload:
+    """`throttled_s` is the sum of the periods in which `gateway` used up its quota, and `packet_count` its own counter's rise."""
+
+    gateway: str
+    core_limit: float
+    start_time: float
+    end_time: float = NEVER
+    throttled_s: float = 0
+    packet_count: int = 0
+
+
 class FinalState(NamedTuple):
     has_status: bool
     panic_count: int
+    has_valid_certificate: bool = True
+    is_upgraded: bool = True
 
 
 @dataclass
@@ -208,9 +231,14 @@ class Record:
     lags: list[tuple[float, float]] = field(default_factory=list)
     # The agents' final `dropped_message_count`, by vehicle and port.
     dropped_counts: dict[tuple[int, int], int] = field(default_factory=dict)
+    # The sum of that count just before each end of an agent's process.
+    earlier_dropped_counts: Counter[tuple[int, int]] = field(default_factory=Counter)
     # The final content of the store, by vehicle and file name.
     stored_hashes: dict[tuple[int, str], str] = field(default_factory=dict)
     final_states: dict[str, FinalState] = field(default_factory=dict)
+    overload: Overload | None = None
+    # When the certificates with which the daemons started expire.
+    expiry_time: float = NEVER
     end_time: float = NEVER
     origin: float = field(default_factory=time.monotonic)
 

@@ -1,13 +1,17 @@
 """One run: the load, the faults, and the wait for what is still in transit."""
 
 import asyncio
+import filecmp
 import gc
 from pathlib import Path
+
+from testbed import TRENZA
 
 from recorder.cluster import Cluster
 from recorder.faults import FaultInjector
 from recorder.load import VehicleLoad
 from recorder.options import Options
+from recorder.overload import find_busiest_gateway
 from recorder.record import NEVER, FinalState, Record, compute_hash
 from recorder.safety import check_dropped_counts
 from recorder.sockets import Programs
@@ -26,12 +30,9 @@ async def measure_lags(record: Record) -> None:
 
 async def record_counters(cluster: Cluster, record: Record) -> None:
     for agent in cluster.agents:
-        if status := await asyncio.to_thread(agent.get_status):
-            for service, forward in zip(
-                cluster.services, status["forwards"], strict=True
-            ):
-                count = forward.get("dropped_message_count", 0)
-                record.dropped_counts[agent.index, service.port] = count
+        record.dropped_counts |= await asyncio.to_thread(
+            cluster.get_dropped_counts, agent
+        )
 
 
 async def wait_for_results(programs: Programs, timeout_s: float) -> None:
@@ -51,11 +52,14 @@ async def wait_for_results(programs: Programs, timeout_s: float) -> None:
 
 def record_final_state(cluster: Cluster, record: Record) -> None:
     record.end_time = record.get_time()
-    for daemon in cluster.agents + cluster.gateways + cluster.connectors:
+    for daemon in cluster.daemons:
         panic_count = Path(f"{daemon.name}.log").read_text().count("panicked")
-        record.final_states[daemon.name] = FinalState(
-            daemon.get_status() is not None, panic_count
-        )
+        state = FinalState(False, panic_count)
+        if status := daemon.get_status():
+            has_valid_certificate = status["credentials"]["expires_in_s"] > 0
+            is_upgraded = filecmp.cmp(f"/proc/{daemon.process.pid}/exe", TRENZA)
+            state = FinalState(True, panic_count, has_valid_certificate, is_upgraded)
+        record.final_states[daemon.name] = state
     for agent in cluster.agents:
         for path in Path("store", agent.name).glob("*"):
             record.stored_hashes[agent.index, path.name] = compute_hash(
@@ -63,14 +67,31 @@ def record_final_state(cluster: Cluster, record: Record) -> None:
             )
 
 
+async def run_faults(cluster: Cluster, record: Record, options: Options) -> None:
+    injector = FaultInjector(cluster, record, options)
+    operations = [injector.run_loops()]
+    if options.overload_factor:
+        gateway, core_count = await find_busiest_gateway(cluster.gateways)
+        operations.append(injector.overload_gateway(gateway, core_count))
+    if options.renew_certificates:
+        record.expiry_time = cluster.authority.expiry_time - record.origin
+        operations.append(cluster.authority.renew_certificates(record))
+    if options.previous_executable:
+        operations.append(injector.upgrade_daemons())
+    await asyncio.gather(*operations)
+
+
 async def run_load(cluster: Cluster, record: Record, options: Options) -> None:
     programs = Programs(cluster, record)
     lag_task = asyncio.create_task(measure_lags(record))
-    for agent in cluster.agents:
-        VehicleLoad(programs, agent.index, options.seed).start_traffic()
+    loads = [VehicleLoad(programs, each.index, options.seed) for each in cluster.agents]
+    for load in loads:
+        load.start_traffic()
     await asyncio.sleep(WARM_UP_S)
-    await FaultInjector(cluster, record, options).run_loops()
+    await run_faults(cluster, record, options)
     await asyncio.sleep(RECOVERY_S)
+    for load in loads if options.renew_certificates else []:
+        load.start_probes()
     programs.stop_event.set()
     await wait_for_results(programs, options.settle_timeout_s)
     lag_task.cancel()

@@ -22,6 +22,9 @@ from recorder.record import (
 )
 from recorder.violations import Violation
 
+# Vehicles leave an overloaded gateway until the rest fit.
+MIN_THROTTLED_SHARE = 0.25
+
 
 def list_exits(record: Record, name: str) -> list[Fault]:
     return [
@@ -165,9 +168,49 @@ def check_processes(record: Record) -> Iterator[Violation]:
     for name, state in record.final_states.items():
         if state.panic_count or not state.has_status:
             yield Violation("failed process", None, record.end_time, f"{name}: {state}")
+        if not state.has_valid_certificate:
+            yield Violation("certificate not renewed", None, record.end_time, name)
+        if not state.is_upgraded:
+            yield Violation("program not upgraded", None, record.end_time, name)
     for fault in record.faults:
         if fault.exit_code not in (None, 0 if fault.kind == "stop" else -9):
             yield Violation("wrong exit code", None, fault.exit_time, str(fault))
+
+
+def check_vehicle_names(record: Record) -> Iterator[Violation]:
+    for flow in [*record.connections, *record.udp_flows]:
+        if names := flow.vehicle_names - {format_agent(flow.vehicle)}:
+            yield Violation("wrong vehicle name", flow, flow.start_time, str(names))
+
+
+def check_service_after_expiry(record: Record) -> Iterator[Violation]:
+    """Each vehicle completes an upload, and a connection on each route, that begin after its first certificate's expiry."""
+    if record.expiry_time == NEVER:
+        return
+    served = {
+        (each.vehicle, str(each.service.route))
+        for each in record.connections
+        if each.start_time > record.expiry_time and each.up.eof_time != NEVER
+    } | {
+        (each.vehicle, "upload")
+        for each in record.uploads
+        if each.start_time > record.expiry_time and each.receipt_hash
+    }
+    routes = {"upload", *(str(each.service.route) for each in record.connections)}
+    for vehicle in range(len(record.link_rtts_ms)):
+        if missing := sorted(each for each in routes if (vehicle, each) not in served):
+            description = f"{format_agent(vehicle)}: {missing}"
+            yield Violation(
+                "no service after the expiry", None, record.end_time, description
+            )
+
+
+def check_overload(record: Record) -> Iterator[Violation]:
+    """The gateway must have been short of CPU time, or the run has not checked an overload."""
+    if overload := record.overload:
+        duration_s = overload.end_time - overload.start_time
+        if overload.throttled_s < MIN_THROTTLED_SHARE * duration_s:
+            yield Violation("no overload", None, overload.end_time, str(overload))
 
 
 def check_safety(record: Record) -> Iterator[Violation]:
@@ -181,6 +224,9 @@ def check_safety(record: Record) -> Iterator[Violation]:
     for data in record.unknown_inputs:
         yield Violation("unknown input", None, record.end_time, repr(data))
     yield from check_dropped_counts(record)
+    yield from check_vehicle_names(record)
+    yield from check_service_after_expiry(record)
+    yield from check_overload(record)
     yield from check_store(record)
     yield from check_processes(record)
 

@@ -33,8 +33,10 @@ from recorder.record import (
 
 # A connection begins with its flow's ID, and a datagram with that and its sequence number.
 CONNECTION_HEADER, DATAGRAM_HEADER = struct.Struct("!Q"), struct.Struct("!II")
-MAX_WRITE_LENGTH = 32_768
+MAX_WRITE_LENGTH, MAX_READ_LENGTH = 32_768, 65_536
 SO_RCVBUFFORCE = 33
+PROXY_PREFIX_LENGTH, PP2_TYPE_SSL, PP2_SUBTYPE_SSL_CN = 16, 0x20, 0x22
+PROXY_ADDRESS_LENGTHS = {1: 12, 2: 36}
 Address = tuple[str, int]
 
 
@@ -85,9 +87,13 @@ class Programs:
 
     async def sleep_unless_stopped(self, duration_s: float) -> bool:
         """Returns whether the load continues."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(duration_s):
-                await self.stop_event.wait()
+        if duration_s < 1:
+            # A waiter leaves an event in linear time, and most sleeps are short.
+            await asyncio.sleep(duration_s)
+        else:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(duration_s):
+                    await self.stop_event.wait()
         return not self.stop_event.is_set()
 
     def start_service(
@@ -97,9 +103,13 @@ class Programs:
         listener.bind(address)
         if service.protocol == "tcp":
             listener.listen(4096)
-            self.loop.add_reader(listener, self.accept_connections, listener, node)
+            self.loop.add_reader(
+                listener, self.accept_connections, listener, service, node
+            )
         else:
-            self.loop.add_reader(listener, self.receive_requests, listener, node)
+            self.loop.add_reader(
+                listener, self.receive_requests, listener, service, node
+            )
 
     def create_client(
         self, vehicle: int, service: RecordedService
@@ -146,11 +156,31 @@ class Programs:
         if delay_s:
             stream.reader_start_time = self.record.get_time() + delay_s
             await asyncio.sleep(delay_s)
-        while chunk := await self.loop.sock_recv(tcp_socket, 262_144):
-            stream.reads.append(
-                Read(self.record.get_time(), len(chunk), zlib.crc32(chunk))
-            )
-        stream.eof_time = self.record.get_time()
+        end = self.loop.create_future()
+
+        def read_chunk() -> None:
+            if end.done():
+                return
+            try:
+                chunk = tcp_socket.recv(MAX_READ_LENGTH)
+            except BlockingIOError:
+                return
+            except OSError as error:
+                end.set_exception(error)
+                return
+            time = self.record.get_time()
+            if chunk:
+                stream.reads.append(Read(time, len(chunk), zlib.crc32(chunk)))
+            else:
+                stream.eof_time = time
+                end.set_result(None)
+
+        # Unlike `sock_recv`, this registers the socket once, which saves three system calls for each read.
+        self.loop.add_reader(tcp_socket.fileno(), read_chunk)
+        try:
+            await end
+        finally:
+            self.loop.remove_reader(tcp_socket.fileno())
 
     async def run_plan(
         self,
@@ -181,21 +211,35 @@ class Programs:
         tcp_socket.close()
         return End(outcome, self.record.get_time())
 
-    def accept_connections(self, listener: socket.socket, node: str) -> None:
+    def accept_connections(
+        self, listener: socket.socket, service: RecordedService, node: str
+    ) -> None:
         with contextlib.suppress(BlockingIOError):
             while True:
-                self.spawn_task(self.serve_connection(listener.accept()[0], node))
-
-    async def serve_connection(self, server: socket.socket, node: str) -> None:
-        server.setblocking(False)
-        header = b""
-        try:
-            while len(header) < CONNECTION_HEADER.size and (
-                chunk := await self.loop.sock_recv(
-                    server, CONNECTION_HEADER.size - len(header)
+                self.spawn_task(
+                    self.serve_connection(listener.accept()[0], service, node)
                 )
-            ):
-                header += chunk
+
+    async def read_exactly(self, tcp_socket: socket.socket, length: int) -> bytes:
+        """Returns fewer than `length` bytes only at the end of file."""
+        data = b""
+        while len(data) < length and (
+            chunk := await self.loop.sock_recv(tcp_socket, length - len(data))
+        ):
+            data += chunk
+        return data
+
+    async def serve_connection(
+        self, server: socket.socket, service: RecordedService, node: str
+    ) -> None:
+        server.setblocking(False)
+        proxy_header = b""
+        try:
+            if service.has_proxy_header:
+                proxy_header = await self.read_exactly(server, PROXY_PREFIX_LENGTH)
+                length = get_proxy_header_length(proxy_header) - len(proxy_header)
+                proxy_header += await self.read_exactly(server, length)
+            header = await self.read_exactly(server, CONNECTION_HEADER.size)
         except OSError:
             header = b""
         flow_id = int.from_bytes(header) if len(header) == CONNECTION_HEADER.size else 0
@@ -206,6 +250,8 @@ class Programs:
             return
         connection, plan = self.server_plans[flow_id]
         connection.accepts.append(Accept(self.record.get_time(), node))
+        if service.has_proxy_header:
+            connection.vehicle_names.add(parse_vehicle_name(proxy_header))
         connection.server_end = await self.run_plan(
             server, connection.down, connection.up, plan
         )
@@ -246,11 +292,13 @@ class Programs:
             connection.client_end = await self.run_plan(client, up, down, plan)
 
     def receive_datagrams(
-        self, receiver: socket.socket
+        self, receiver: socket.socket, has_proxy_header: bool = False
     ) -> Iterator[tuple[UdpFlow, Arrival, Address]]:
         with contextlib.suppress(BlockingIOError):
             while True:
                 datagram, address = receiver.recvfrom(65_536)
+                start = get_proxy_header_length(datagram) if has_proxy_header else 0
+                proxy_header, datagram = datagram[:start], datagram[start:]
                 header, content = (
                     datagram[: DATAGRAM_HEADER.size],
                     datagram[DATAGRAM_HEADER.size :],
@@ -262,6 +310,9 @@ class Programs:
                 if flow_id not in self.udp_flows:
                     self.record.unknown_inputs.append(header)
                     continue
+                if has_proxy_header:
+                    name = parse_vehicle_name(proxy_header)
+                    self.udp_flows[flow_id].vehicle_names.add(name)
                 time, checksum = self.record.get_time(), zlib.crc32(content)
                 yield (
                     self.udp_flows[flow_id],
@@ -269,8 +320,12 @@ class Programs:
                     address,
                 )
 
-    def receive_requests(self, server: socket.socket, node: str) -> None:
-        for flow, arrival, address in self.receive_datagrams(server):
+    def receive_requests(
+        self, server: socket.socket, service: RecordedService, node: str
+    ) -> None:
+        for flow, arrival, address in self.receive_datagrams(
+            server, service.has_proxy_header
+        ):
             source = f"{node} {address[0]}:{address[1]}"
             flow.up.arrivals.append(arrival._replace(source=source))
             self.reply_senders[flow.id] = Sender(server, address, source)
@@ -316,6 +371,23 @@ class Programs:
             self.send_datagram(flow, up, Sender(client, address, ""), lengths)
             if sender := self.reply_senders.get(flow_id):
                 self.send_datagram(flow, down, sender, lengths)
+
+
+def get_proxy_header_length(data: bytes) -> int:
+    return PROXY_PREFIX_LENGTH + int.from_bytes(data[14:PROXY_PREFIX_LENGTH])
+
+
+def parse_vehicle_name(proxy_header: bytes) -> str:
+    """The common name in a PROXY protocol version 2 header, or an empty string."""
+    family = int.from_bytes(proxy_header[13:14]) >> 4
+    fields = proxy_header[PROXY_PREFIX_LENGTH + PROXY_ADDRESS_LENGTHS.get(family, 0) :]
+    while fields:
+        end = 3 + int.from_bytes(fields[1:3])
+        if fields[0] == PP2_SUBTYPE_SSL_CN:
+            return fields[3:end].decode(errors="replace")
+        # The subtypes follow five bytes of flags.
+        fields = fields[8:] if fields[0] == PP2_TYPE_SSL else fields[end:]
+    return ""
 
 
 def create_socket(service: RecordedService) -> socket.socket:

@@ -1,6 +1,7 @@
 """The rules that compare durations. A host that withholds CPU time breaks them too."""
 
 import bisect
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from recorder.record import (
@@ -16,12 +17,13 @@ from recorder.record import (
     UdpFlow,
     Upload,
 )
-from recorder.safety import find_exit_time, list_lost_messages
+from recorder.safety import find_exit_time, list_exits, list_lost_messages
 from recorder.timeline import Timeline, is_reachable
 from recorder.violations import Violation
 
 MIN_BOUND_S = 1
 MAX_RESET_DELAY_S = 4
+MAX_SAVE_DELAY_S = 2
 MAX_DELIVERY_AFTER_ABORT_S = 2.5
 # The default deadline is 3 s, and stalls extend it to 10 s.
 MIN_EXPIRY_AGE_S, MAX_DATAGRAM_AGE_S = 2, 12
@@ -64,6 +66,13 @@ def check_wait(
             timeline, holders, start_time - 3, end_time
         ):
             rule = f"wait past the bound, tunnel {service.protocol}, after an exit"
+        overload = timeline.record.overload
+        if (
+            overload
+            and overload.start_time < end_time
+            and start_time < overload.end_time
+        ):
+            rule += ", in the overload"
         description = f"{wait.duration_s:.2f} s, {wait.ratio:.1f} times the bound, of a wait from {start_time:.1f} to {end_time:.1f} s"
         yield Violation(rule, flow, wait.start_time, description, wait.ratio)
 
@@ -237,6 +246,61 @@ def check_lost_message(timeline: Timeline, message: Connection) -> Iterator[Viol
     yield Violation(rule, message, start_time, f"accepts: {message.accepts}")
 
 
+def check_total_counts(timelines: list[Timeline]) -> Iterator[Violation]:
+    """Compares the counts of all of an agent's processes with its lost messages, in both directions."""
+    record = timelines[0].record
+    lost_ids = {each.id for each in list_lost_messages(record)}
+    forwards = defaultdict(list)
+    for each in record.connections:
+        if each.is_message:
+            forwards[each.vehicle, each.service.port].append(each)
+    for key, messages in forwards.items():
+        timeline, last = timelines[key[0]], messages[-1]
+        exits = list_exits(record, timeline.agent)
+        count = record.dropped_counts.get(key, 0) + record.earlier_dropped_counts[key]
+        # An ending process may not have accepted or saved its latest messages.
+        certain = [
+            each
+            for each in messages
+            if each.id in lost_ids
+            and not has_exit(
+                timeline,
+                [timeline.agent],
+                each.start_time,
+                each.start_time + MAX_SAVE_DELAY_S,
+            )
+        ]
+        if (
+            exits
+            and count < len(certain)
+            and all(each.kind != "replace" for each in exits)
+        ):
+            start_times = [round(each.start_time, 1) for each in certain[:20]]
+            description = f"{len(certain)} lost, {count} counted: {start_times}"
+            yield Violation(
+                "uncounted message at an exit",
+                last,
+                certain[-1].start_time,
+                description,
+            )
+        # A delivered message is in doubt if a process ended before the confirmation had a route.
+        possible_count = sum(
+            each.up.eof_time == NEVER
+            or has_exit(
+                timeline,
+                [timeline.agent, each.accepts[0].node],
+                each.start_time,
+                timeline.find_recovery_time(each.up.eof_time, 5),
+            )
+            for each in (messages if count > len(certain) else [])
+        )
+        if count > max(possible_count, len(certain)):
+            description = f"{count} counted, {possible_count} lost or in doubt"
+            yield Violation(
+                "delivered message counted", last, last.start_time, description
+            )
+
+
 def check_datagrams(
     timeline: Timeline, flow: UdpFlow, datagrams: Datagrams
 ) -> Iterator[Violation]:
@@ -316,6 +380,7 @@ def check_timing(record: Record) -> Iterator[Violation]:
         yield from checker.check_connection()
     for message in list_lost_messages(record):
         yield from check_lost_message(timelines[message.vehicle], message)
+    yield from check_total_counts(timelines)
     for flow in record.udp_flows:
         yield from check_datagrams(timelines[flow.vehicle], flow, flow.up)
         yield from check_datagrams(timelines[flow.vehicle], flow, flow.down)

@@ -1,10 +1,10 @@
 """What the checkers report."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from recorder.record import Flow, Record, ServiceFlow, format_agent
+from recorder.record import NEVER, Flow, Record, ServiceFlow, format_agent
 
 CONTEXT_S = 10
 
@@ -42,6 +42,22 @@ def format_violation(record: Record, violation: Violation) -> str:
 def is_relevant(target: str, agent: str) -> bool:
     """Whether `target` is in the backend, or in the vehicle of `agent`."""
     return not target.startswith("agent") or target.partition("/")[0] == agent
+
+
+def describe_operations(record: Record) -> Iterator[str]:
+    """The overload, the renewals and the upgrades that the run has had."""
+    if overload := record.overload:
+        yield (
+            f"overload: {overload.gateway} had {overload.core_limit:.2f} cores from {overload.start_time:.0f} to {overload.end_time:.0f} s, "
+            f"was throttled for {overload.throttled_s:.0f} s, and reported it in {overload.packet_count} packets"
+        )
+    states = record.final_states.values()
+    if record.expiry_time != NEVER:
+        count = sum(each.has_valid_certificate for each in states)
+        yield f"renewal: {count} of {len(states)} daemons have replaced certificates that expired at {record.expiry_time:.0f} s"
+    if any(fault.kind == "upgrade" for fault in record.faults):
+        count = sum(each.is_upgraded for each in states)
+        yield f"upgrade: {count} of {len(states)} daemons run the new program"
 
 
 def format_report(
