@@ -1,5 +1,6 @@
 """Receipts from a directory that is not the store in use."""
 
+import json
 from pathlib import Path
 
 from flows import wait_until
@@ -52,19 +53,55 @@ def check_receipt_of_isolated_gateway_after_store_move(has_trigger: bool) -> Non
     assert_no_receipt(stale, "the abandoned original has given a receipt")
 
 
-def check_receipt_from_unfinished_copy_on_fuse(has_trigger: bool) -> None:
-    """A gateway refuses an unfinished copy on FUSE whose ID file has the original's inode number."""
+def mount_new_disk(image: str) -> None:
+    run_shell(
+        f"truncate -s 32M {image}; mkntfs -qQF {image} 2>/dev/null; mkdir -p store; lowntfs-3g {image} store"
+    )
 
-    def mount_new_disk(image: str) -> None:
-        run_shell(
-            f"truncate -s 32M {image}; mkntfs -qQF {image} 2>/dev/null; mkdir -p store; lowntfs-3g {image} store"
-        )
 
+def start_on_fuse() -> Daemon:
     mount_new_disk("old.img")
     testbed = Testbed([])
-    gateway, id_path = testbed.gateways[0], Path("store/.trenza/store.json")
     testbed.start_agent()
     require_receipt("first")
+    return testbed.gateways[0]
+
+
+def check_receipt_from_unfinished_copy_on_fuse(has_trigger: bool) -> None:
+    """A gateway refuses an unfinished copy on FUSE whose ID file has the original's inode number."""
+    assert_copy_refused(start_on_fuse(), has_trigger)
+
+
+def check_receipt_from_copy_of_earlier_store_on_fuse(has_trigger: bool) -> None:
+    """The same holds for a store of release 0.5, once this gateway has used it."""
+    gateway = start_on_fuse()
+    gateway.stop_process()
+    for path in (Path("store/.trenza/store.json"), *Path().glob("*/upload-store")):
+        content = json.loads(path.read_text())
+        del content["origin_time"]
+        path.write_text(json.dumps(content))
+    run_shell("rm -r store/.trenza/origin")
+    gateway.start_process()
+    require_receipt("upgraded")
+    assert_copy_refused(gateway, has_trigger)
+
+
+def check_store_on_fuse_after_backup_and_remount(has_trigger: bool) -> None:
+    """Hard links, a cleanup job and a new mount leave the original valid, also for a gateway without a record."""
+    gateway = start_on_fuse()
+    gateway.stop_process()
+    if has_trigger:
+        run_shell(
+            "cp -al store/.trenza store/.backup; find store -mindepth 1 -type d -empty -delete; rm */upload-store"
+        )
+    run_shell("umount store; lowntfs-3g old.img store")
+    gateway.start_process()
+    path = spool_file("second")
+    assert wait_until(lambda: not path.exists(), 30), "the original gives no receipt"
+
+
+def assert_copy_refused(gateway: Daemon, has_trigger: bool) -> None:
+    id_path = Path("store/.trenza/store.json")
     gateway.stop_process()
     inodes = {path: path.stat().st_ino for path in Path("store").rglob("*")}
     run_shell("cp -a store backup; umount store")

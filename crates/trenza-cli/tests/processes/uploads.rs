@@ -22,6 +22,7 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
     let files = entries.filter(|entry| entry.file_type().is_file());
     let is_identity = |path: &Path| {
         path.ends_with(".trenza/store.json")
+            || path.ends_with(".trenza/origin/keep")
             || path.with_file_name("").ends_with(".trenza/generations")
     };
     (files.map(walkdir::DirEntry::into_path))

@@ -11,6 +11,8 @@ mod hidden_store;
 mod id_file;
 mod location;
 mod open_directory;
+mod origin;
+mod ownership;
 mod partial_file;
 mod platform;
 mod publication;
@@ -41,6 +43,7 @@ pub use self::adoption::Adoption;
 use self::direct_io::write_blocks_at;
 pub use self::id_file::parse_id_file;
 use self::open_directory::{OpenDirectory, open_file};
+use self::ownership::describe_denied_access;
 use self::partial_file::{PartialFile, classify_error, classify_read_error};
 pub use self::platform::ensure_system_calls;
 use self::publication::Publisher;
@@ -126,7 +129,8 @@ impl DirectoryStore {
         let statistics = rustix::fs::statvfs(path).ok();
         health.set_low_on_space(statistics.as_ref().is_some_and(is_low_on_space));
         let error = self.root.get_error().or_else(|| {
-            let reason = describe_unwritable(statistics.as_ref()?)?;
+            let reason = (statistics.as_ref().and_then(describe_unwritable))
+                .or_else(|| describe_denied_access(path))?;
             Some(format!("upload_store {} {reason}", path.display()))
         });
         health.record_probe(error);

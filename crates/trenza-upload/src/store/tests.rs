@@ -143,7 +143,8 @@ fn list_files(directory: &TempDir) -> Vec<String> {
     let files = (entries.into_iter().flatten()).filter(|entry| entry.file_type().is_file());
     let to_relative = |path: &std::path::Path| path.strip_prefix(directory).unwrap().to_owned();
     (files.map(|entry| to_relative(entry.path()).display().to_string()))
-        .filter(|path| path != ".trenza/store.json" && !path.starts_with(".trenza/generations/"))
+        .filter(|path| path != ".trenza/store.json" && path != ".trenza/origin/keep")
+        .filter(|path| !path.starts_with(".trenza/generations/"))
         .collect()
 }
 

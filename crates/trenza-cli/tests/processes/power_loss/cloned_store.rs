@@ -148,7 +148,8 @@ fn a_copy_with_the_same_inode_numbers_is_refused_without_birth_times() {
         );
         let id_path = testbed.directory().join("uploads/.trenza/store.json");
         let inode = id_path.metadata().unwrap().ino();
-        let restore = "mkdir uploads/.trenza; cp backup/.trenza/store.json uploads/.trenza
+        let restore = "mkdir uploads/.trenza; cp -a backup/.trenza/origin uploads/.trenza
+            cp backup/.trenza/store.json uploads/.trenza
             cp -a backup/.trenza/generations uploads/.trenza";
         replace_disk(&mut testbed, &format!("{}; {restore}", format_disk("new")));
         assert_eq!(id_path.metadata().unwrap().ino(), inode);

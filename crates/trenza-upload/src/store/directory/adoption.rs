@@ -19,6 +19,8 @@ use super::generation::GenerationReader;
 use super::hidden_store::{lacks_marked_mount, mark_mount_point, retire_hidden_stores};
 use super::id_file::{ID_FILE_PATH, IdFile, WriteMode, read_id_file, write_id_file};
 use super::location::ensure_mounted;
+use super::origin::{ORIGIN_PATH, create_origin};
+use super::ownership::find_entry_of_root;
 use super::record::{StoreRecord, list_markers, normalize_path, remove_markers};
 use super::revalidation::revalidate_path;
 use super::root::find_conflict;
@@ -81,6 +83,7 @@ impl Adoption<'_> {
             root.join("").read_dir()?.next().is_some() || record.matches_directory(&root)?,
             "it is empty: mount or restore the store; or, to begin a new one, run `trenza store init`"
         );
+        self.ensure_writable(&root)?;
         let (mut ancestors, mut epoch) = (list_markers(&root)?, 0);
         let id_file = read_id_file(&root, &record)?;
         if let IdFile::Valid(store) | IdFile::Copied(store) = &id_file {
@@ -101,6 +104,23 @@ impl Adoption<'_> {
             remove_markers(&root)?;
         }
         self.assign_id(&root, &record, store)
+    }
+
+    /// Fails at a restore that belongs to root. Changing its owner here could give away unrelated files.
+    fn ensure_writable(&self, root: &RootDirectory) -> Result<()> {
+        if self.needs_owner_change()
+            && let Some(entry) = find_entry_of_root(root)?
+        {
+            let (uid, gid) = (self.owner.uid(), self.owner.gid());
+            let path = fs_err::canonicalize(self.path)?;
+            bail!(
+                "only root can write to {entry:?}, and the gateway runs as user {uid}: if this \
+                 directory is the store, run `chown -R --from=0 {uid}:{gid} '{}'`, and then this \
+                 command again",
+                path.to_string_lossy().replace('\'', r"'\''")
+            );
+        }
+        Ok(())
     }
 
     /// These commands are the remedy for an invalid record, so it counts as absent.
@@ -152,6 +172,9 @@ impl Adoption<'_> {
         root.sync_ancestors()?;
         self.change_owner(root.open_subdirectory(METADATA_DIRECTORY)?.get_file())?;
         self.change_owner(root.get_file())?;
+        // Before the ID file, which holds that directory's ctime.
+        create_origin(root)?.map_or(Ok(()), |file| self.change_owner(&file))?;
+        self.change_owner(root.open_subdirectory(ORIGIN_PATH)?.get_file())?;
         self.change_owner(&write_id_file(root, &store, WriteMode::Replace)?)?;
         // A gateway that is stopped now must refuse the earlier store at its next start.
         if self.state_directory.try_exists()? {
@@ -163,8 +186,12 @@ impl Adoption<'_> {
         Ok(store)
     }
 
+    fn needs_owner_change(&self) -> bool {
+        geteuid().is_root() && self.owner.uid() != 0
+    }
+
     fn change_owner(&self, file: &File) -> io::Result<()> {
-        if geteuid().is_root() && file.metadata()?.uid() == 0 && self.owner.uid() != 0 {
+        if self.needs_owner_change() && file.metadata()?.uid() == 0 {
             fchown(file, Some(self.owner.uid()), Some(self.owner.gid()))?;
             file.sync_all()?;
         }

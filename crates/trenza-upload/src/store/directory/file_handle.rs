@@ -33,8 +33,7 @@ impl FileHandle {
     }
 
     /// An NFS server and its client have different handles for one file.
-    pub fn is_of_other_file(&self, file: &File) -> bool {
-        Self::read(file)
-            .is_some_and(|other| other.file_system_type == self.file_system_type && other != *self)
+    pub fn is_comparable_to(&self, other: &Self) -> bool {
+        self.file_system_type == other.file_system_type
     }
 }

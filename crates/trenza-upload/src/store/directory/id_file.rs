@@ -12,6 +12,7 @@ use rustix::fs::{AtFlags, OFlags, utimensat};
 use serde::{Deserialize, Serialize};
 
 use super::file_handle::FileHandle;
+use super::origin::{ORIGIN_FILE_NAME, ORIGIN_PATH, OriginTime};
 use super::record::StoreRecord;
 use super::root_directory::RootDirectory;
 use super::{CURRENT_TIMESTAMPS, METADATA_DIRECTORY, create_staged_file, ignore_not_found};
@@ -56,6 +57,9 @@ pub struct Content {
     /// That of this file, for a reader without birth times.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     handle: Option<FileHandle>,
+    /// For a reader without a comparable handle either.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin_time: Option<OriginTime>,
 }
 
 pub enum IdFile {
@@ -82,14 +86,38 @@ pub fn read_id_file(root: &RootDirectory, record: &StoreRecord) -> io::Result<Id
         return Ok(IdFile::Invalid);
     };
     let has_birth_times = content.file.birth_time.and(file_id.birth_time).is_some();
-    let mut handles = (content.handle.iter()).chain(record.get_id_file_handle(&content.store));
     let is_original = content.file.matches(&file_id)
         && content.directory.matches(&root.id.inode_id)
-        && (has_birth_times || !handles.any(|handle| handle.is_of_other_file(&file)));
+        && (has_birth_times || is_original_without_birth_times(root, &file, &content, record)?);
     Ok(match is_original {
         true => IdFile::Valid(content.store),
         false => IdFile::Copied(content.store),
     })
+}
+
+/// Prefers a handle, because a change of the store's owner or modes also changes the origin time.
+fn is_original_without_birth_times(
+    root: &RootDirectory,
+    file: &File,
+    content: &Content,
+    record: &StoreRecord,
+) -> io::Result<bool> {
+    if let Some(handle) = FileHandle::read(file) {
+        let mut handles = (content.handle.iter())
+            .chain(record.get_id_file_handle(&content.store))
+            .filter(|other| other.is_comparable_to(&handle))
+            .peekable();
+        if handles.peek().is_some() {
+            return Ok(handles.all(|other| *other == handle));
+        }
+    }
+    match content
+        .origin_time
+        .or(record.get_origin_time(&content.store))
+    {
+        Some(time) => Ok(OriginTime::read(root)?.is_some_and(|other| other.matches(time))),
+        None => Ok(true),
+    }
 }
 
 pub fn read_id_file_handle(root: &RootDirectory) -> Option<FileHandle> {
@@ -120,6 +148,10 @@ pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> 
             _ => root.id.inode_id,
         },
         handle: FileHandle::read(staged.as_file()).filter(FileHandle::is_host_independent),
+        origin_time: match mode {
+            WriteMode::Retire => None,
+            _ => OriginTime::read_or_create(root)?,
+        },
     };
     let text = serde_json::to_string(&content)? + "\n";
     staged.as_file_mut().write_all(text.as_bytes())?;
@@ -135,14 +167,19 @@ pub fn write_id_file(root: &RootDirectory, store: &StoreId, mode: WriteMode) -> 
     root.sync_directories(METADATA_DIRECTORY).map(|()| file)
 }
 
-/// Keeps the file from a cleanup job that deletes files by their age.
+/// Keeps the file and that of the origin from a cleanup job that deletes files by their age.
 pub fn renew_id_file_times(root: &RootDirectory) {
-    if let Ok(directory) = root.open_entry(METADATA_DIRECTORY, OFlags::DIRECTORY) {
-        let _ = utimensat(
-            directory,
-            ID_FILE_NAME,
-            &CURRENT_TIMESTAMPS,
-            AtFlags::SYMLINK_NOFOLLOW,
-        );
+    for (path, name) in [
+        (METADATA_DIRECTORY, ID_FILE_NAME),
+        (ORIGIN_PATH, ORIGIN_FILE_NAME),
+    ] {
+        if let Ok(directory) = root.open_entry(path, OFlags::DIRECTORY) {
+            let _ = utimensat(
+                directory,
+                name,
+                &CURRENT_TIMESTAMPS,
+                AtFlags::SYMLINK_NOFOLLOW,
+            );
+        }
     }
 }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::hidden_store::lacks_marked_mount;
 use super::id_file::ID_FILE_PATH;
+use super::origin::ORIGIN_PATH;
 use super::record::StoreRecord;
 use super::revalidation::revalidate_path;
 use super::root_directory::RootDirectory;
@@ -111,9 +112,11 @@ fn may_migrate_store(
         && (record.path.is_empty() || record.matches_directory(root)?))
 }
 
+/// Ignores the origin, which precedes the ID file.
 fn has_metadata_directory(root: &RootDirectory) -> io::Result<bool> {
     let entries = ignore_not_found(root.join(METADATA_DIRECTORY).read_dir())?;
-    Ok((entries.into_iter().flatten().flatten()).any(|entry| entry.path().is_dir()))
+    let mut paths = (entries.into_iter().flatten().flatten()).map(|entry| entry.path());
+    Ok(paths.any(|path| path.is_dir() && !path.ends_with(ORIGIN_PATH)))
 }
 
 /// Ignores the directories that file systems create, such as `.snapshot`.

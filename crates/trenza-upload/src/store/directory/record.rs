@@ -14,6 +14,7 @@ use trenza_linux::trusted_path::{OFlags, open_path, read_file};
 
 use super::file_handle::FileHandle;
 use super::id_file::read_id_file_handle;
+use super::origin::OriginTime;
 use super::root_directory::{DirectoryId, RootDirectory};
 use super::{METADATA_DIRECTORY, ignore_not_found};
 use crate::error::is_disk_full;
@@ -47,6 +48,9 @@ pub struct StoreRecord {
     pub former_pins: Vec<StoreClaim>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     id_file_handle: Option<FileHandle>,
+    /// Only without that handle. It covers the ID files of release 0.5, which have no origin time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    origin_time: Option<OriginTime>,
     /// The marker of the first pin. Each failed attempt at that would otherwise leave a file in the store.
     #[serde(skip)]
     new_marker: OnceLock<[u8; 16]>,
@@ -77,13 +81,20 @@ impl StoreRecord {
     pub fn with_pin(&self, path: &str, root: &RootDirectory, pin: StoreClaim) -> Self {
         let former_pins = (self.pin.iter().chain(&self.former_pins))
             .filter(|former| !former.store.is_related_to(&pin.store));
+        let id_file_handle = read_id_file_handle(root);
+        let origin_time = match id_file_handle {
+            Some(_) => None,
+            None => (self.get_origin_time(&pin.store))
+                .or_else(|| OriginTime::read_or_create(root).ok()?),
+        };
         Self {
             former_pins: former_pins.take(MAX_FORMER_PIN_COUNT).cloned().collect(),
             path: path.to_owned(),
             marker: hex::encode(pin.marker),
             pin_generation: format!("{:020}", pin.generation),
             pin: Some(pin),
-            id_file_handle: read_id_file_handle(root),
+            id_file_handle,
+            origin_time,
             directory_id: Some(root.id),
             generation: 0,
             ..self.clone()
@@ -129,6 +140,11 @@ impl StoreRecord {
     pub fn get_id_file_handle(&self, store: &StoreId) -> Option<&FileHandle> {
         let pin = self.pin.as_ref()?;
         (self.id_file_handle.as_ref()).filter(|_| pin.store.id == store.id)
+    }
+
+    pub fn get_origin_time(&self, store: &StoreId) -> Option<OriginTime> {
+        let pin = self.pin.as_ref()?;
+        self.origin_time.filter(|_| pin.store.id == store.id)
     }
 
     /// Whether the recorded directory was on the file system that holds `path`.

@@ -57,6 +57,18 @@ fn a_fault_that_only_uploads_meet_shows_until_one_is_saved() {
 }
 
 #[test]
+fn an_idle_store_without_write_permission_is_unavailable_until_its_repair() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let script = r#"exec setpriv --bounding-set=-all --inh-caps=-all "$@""#;
+    start_in_mount_namespace(&mut testbed, script);
+    assert_upload_saved(&testbed, "first");
+    run_shell(&testbed, "chmod a-w uploads/.trenza/v1");
+    wait_for_store_error(&testbed.gateways[0], "permission to .trenza/v1 is denied");
+    run_shell(&testbed, "chmod u+w uploads/.trenza/v1");
+    wait_for_available_store(&testbed.gateways[0]);
+}
+
+#[test]
 fn a_file_that_is_too_large_leaves_the_store_available() {
     let mut testbed = create_clean_testbed(1, 1, 200);
     start_with_small_store(&mut testbed, 8, "true");

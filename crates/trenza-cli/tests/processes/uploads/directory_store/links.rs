@@ -61,7 +61,7 @@ fn adopt_follows_a_link_of_root_and_one_to_a_directory_of_its_owner() {
         ln -s $PWD/copy home/disk/uploads";
     run_shell(&testbed, script);
     run_store_command(&testbed.gateways[0], "adopt");
-    let script = "test $(find copy copy/.trenza/store.json home/state -uid 1000 | wc -l) = 6";
+    let script = "test $(find copy copy/.trenza/store.json home/state -uid 1000 | wc -l) = 7";
     run_shell(&testbed, script);
 }
 
@@ -116,26 +116,55 @@ fn a_gateway_of_root_saves_no_file_through_a_link_in_its_store() {
     }
 }
 
+fn describe_home_directory(testbed: &Testbed) -> String {
+    let mut command = Command::new("find");
+    command.args(["home", "-printf", "%p %U %m %s %C@\n"]);
+    run_successfully(command.current_dir(testbed.directory()))
+}
+
 #[test]
 #[ignore = "needs root"]
-#[should_panic(expected = "belongs to root")]
-fn known_issue_adopt_gives_the_gateways_user_a_restore_that_belongs_to_root() {
-    let testbed = create_user_testbed("true");
+fn adopt_refuses_a_restore_that_belongs_to_root_until_its_remedy_has_run() {
+    let restores = [
+        "mkdir -p .trenza/generations .trenza/v1/ambulance-001/1; touch .trenza/generations/marker",
+        "mkdir .trenza/generations; chown 1000 .trenza/generations; touch .trenza/generations/marker",
+        "rm -r .trenza",
+    ];
+    run_concurrently(restores, |restore| {
+        let testbed = create_user_testbed("true");
+        run_store_command(&testbed.gateways[0], "adopt");
+        let script = format!(
+            "set -e; umask 022; system=$PWD/system; cd home/data; mv uploads original; cp -r original uploads; cd uploads
+            mkdir ambulance-001 lost+found; touch ambulance-001/report; ln -s $system link; {restore}"
+        );
+        run_shell(&testbed, &script);
+        let system_description = describe_system_directory(&testbed);
+        let home_description = describe_home_directory(&testbed);
+        let output = create_store_command(&testbed.gateways[0], "adopt")
+            .output()
+            .unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            !output.status.success() && message.contains("only root can write"),
+            "{message}"
+        );
+        assert_eq!(describe_home_directory(&testbed), home_description);
+
+        run_shell(&testbed, message.split('`').nth(1).unwrap());
+        run_store_command(&testbed.gateways[0], "adopt");
+        run_shell(&testbed, "! find home -user 0 | grep .");
+        assert_eq!(describe_system_directory(&testbed), system_description);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn adopt_accepts_and_keeps_a_directory_of_root_in_a_store_of_the_gateways_user() {
+    let testbed = create_user_testbed("mkdir data/uploads/.trenza/generations");
+    run_shell(&testbed, "mkdir -m 700 home/data/uploads/archive");
     run_store_command(&testbed.gateways[0], "adopt");
-    let script = "set -e; system=$PWD/system; cd home/data; mv uploads original; cp -r original uploads; cd uploads
-        mkdir -p .trenza/generations .trenza/v1/ambulance-001/1 ambulance-001 lost+found
-        touch .trenza/generations/marker ambulance-001/report
-        ln $system/passwd ambulance-001/hard-link; ln -s $system link; ln -s $system/passwd .trenza/link";
-    run_shell(&testbed, script);
-    let description = describe_system_directory(&testbed);
-    run_store_command(&testbed.gateways[0], "adopt");
-    let mut command = Command::new("sh");
-    command.args(["-c", "cd home/data/uploads; find -user 0 ! -type l | sort"]);
-    let output = run_successfully(command.current_dir(testbed.directory()));
-    assert_eq!(
-        output.trim(),
-        "./ambulance-001/hard-link\n./lost+found",
-        "the restore belongs to root"
+    run_shell(
+        &testbed,
+        "test $(find home -user 0) = home/data/uploads/archive",
     );
-    assert_eq!(describe_system_directory(&testbed), description);
 }
