@@ -31,4 +31,4 @@ their own stalls, or all at one instant. This was read in the source, and not ru
 
 Where sysfs names no disk, a new mount namespace looks the same whether or not the disk has lost power in between. `a_truncated_file_is_marked_if_the_overlay_and_the_mount_namespace_are_new` needs the mark, and
 `an_unlogged_file_is_marked_in_a_new_mount_namespace_but_not_on_the_same_mount` gets it falsely, from the same boot ID and a new mount ID. A false mark loses nothing, and a missing one does.
-ZFS and UBIFS may have other evidence of a mount's lifetime. Neither was available for a test, so nothing was built on it.
+ZFS and UBIFS may have other evidence of a mount's lifetime. Neither was available for a test, so nothing was built on it. The root file system of process 1 [has such evidence](restart-marked-files-on-the-root-file-system.md), whatever its type.

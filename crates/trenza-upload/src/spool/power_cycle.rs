@@ -3,7 +3,8 @@
 //! Invariant: two IDs are equal only if they rule out a power loss between them.
 //!
 //! A power loss is ruled out while the boot and the disk's mount are the same. Where sysfs does not identify the
-//! disk, as for a container's overlay, that takes Linux 6.8 and the same mount namespace.
+//! disk, as for a container's overlay, that takes either the root file system of the same process 1, or
+//! Linux 6.8 and the same mount namespace.
 
 use std::fs::{File, read_to_string};
 use std::os::unix::fs::MetadataExt;
@@ -11,6 +12,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use aws_lc_rs::digest::{SHA256, digest};
+use procfs::process::Process;
 use rustix::fs::{major, minor};
 use serde::{Deserialize, Serialize};
 
@@ -33,11 +35,42 @@ pub struct PowerCycleId {
     mount: Option<MountId>,
 }
 
-/// Stands in for a disk that cannot be identified, since a mount cannot outlast its disk. It also
-/// changes with the mount namespace.
-#[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
+/// Stands in for a disk that cannot be identified, since a mount cannot outlast its disk.
+#[derive(Clone, Copy, Deserialize, Serialize)]
 struct MountId {
+    /// It also changes with the mount namespace.
     mount_id: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    root: Option<RootId>,
+}
+
+/// Either field suffices. Release 0.5 wrote no `root`.
+impl PartialEq for MountId {
+    fn eq(&self, other: &Self) -> bool {
+        self.mount_id == other.mount_id || (self.root.is_some() && self.root == other.root)
+    }
+}
+
+/// The root file system of process 1, which stays mounted for as long as that runs.
+#[derive(Clone, Copy, Deserialize, PartialEq, Serialize)]
+struct RootId {
+    device: u64,
+    /// That of process 1, in clock ticks since the boot. It tells one container from the next.
+    start_time: u64,
+}
+
+impl RootId {
+    /// Returns `None` if `directory` is on another file system.
+    fn read(directory: &File) -> Option<Self> {
+        let (device, process) = (directory.metadata().ok()?.dev(), Process::new(1).ok()?);
+        let mounts = process.mountinfo().ok()?.into_iter();
+        // A mount that covers the root is listed at "/" too, and can be unmounted.
+        let root_mounts =
+            Vec::from_iter(mounts.filter(|mount| mount.mount_point == Path::new("/")));
+        let is_root = matches!(&root_mounts[..], [mount] if mount.majmin == format!("{}:{}", major(device), minor(device)));
+        let start_time = process.stat().ok()?.starttime;
+        is_root.then_some(Self { device, start_time })
+    }
 }
 
 impl PowerCycleId {
@@ -65,6 +98,7 @@ impl PowerCycleId {
             mount_sequence,
             mount: needs_mount_id.then(|| MountId {
                 mount_id: Some(read_mount_id()),
+                root: RootId::read(directory.get_file()),
             }),
         })
     }
@@ -79,7 +113,11 @@ impl PowerCycleId {
     }
 
     pub fn to_tag(&self) -> CycleTag {
-        let json = serde_json::to_vec(self).expect("the ID has only strings and integers");
+        let mut id = self.clone();
+        if let Some(mount) = id.mount.as_mut().filter(|mount| mount.root.is_some()) {
+            mount.mount_id = None;
+        }
+        let json = serde_json::to_vec(&id).expect("the ID has only strings and integers");
         let hash = digest(&SHA256, &json);
         std::array::from_fn(|index| hash.as_ref()[index])
     }

@@ -302,6 +302,56 @@ fn an_unlogged_file_is_marked_in_a_new_mount_namespace_but_not_on_the_same_mount
     assert_saved_as_truncated(&testbed, "container");
 }
 
+/// As on a router whose root is an overlay, or on UBIFS.
+#[test]
+#[ignore = "needs root and a loop device"]
+fn an_unlogged_file_on_the_root_file_system_is_marked_only_after_a_restart_of_process_1() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let config = toml::toml! { spool_directory = "/spool" };
+    testbed.agents[0].merge_config(config).unwrap();
+    let _disk = Mount::create(&testbed.directory().join("disk"));
+    // Only the spool is on the overlay, whose relative layers are out of the agent's reach.
+    let boot_script = r#"mkdir -p lower root disk/upper disk/work
+        mount -t overlay -o lowerdir=lower,upperdir=disk/upper,workdir=disk/work overlay root
+        mkdir -p root/spool root/old
+        for path in /*; do
+            if [ -L $path ]; then cp -Pn $path root || true
+            elif [ -d $path ]; then mkdir -p root$path; mount --rbind $path root$path; fi
+        done
+        cd root; pivot_root . old; exec sh -ec "$0" sh "$@""#;
+    let boot_with_script = |script: &str| {
+        let sync_command = testbed.agents[0].create_command("sync-spool");
+        let mut command = Command::new("unshare");
+        command.args([
+            "--pid",
+            "--mount-proc",
+            "--kill-child",
+            "sh",
+            "-ec",
+            boot_script,
+            script,
+        ]);
+        command
+            .arg(sync_command.get_program())
+            .args(sync_command.get_args());
+        run_successfully(command.current_dir(testbed.directory()));
+        let log = fs::read_to_string(testbed.directory().join("disk/upper/spool/.trenza-synced"));
+        let marks = log
+            .as_ref()
+            .unwrap()
+            .lines()
+            .filter(|line| line.contains("possibly_truncated"));
+        marks.collect::<String>()
+    };
+    let script = r#"unshare --mount "$@"; echo 1 > /spool/first; unshare --mount "$@"; echo 22 > /spool/second"#;
+    assert_eq!(boot_with_script(script), "");
+    let marks = boot_with_script(r#"unshare --mount "$@""#);
+    assert!(
+        marks.contains("second") && !marks.contains("first"),
+        "{marks}"
+    );
+}
+
 fn mount_overlay(testbed: &Testbed, upper_directory: &str) -> Mount {
     let script = format!("mkdir -p outbox lower disk/upper disk/work
         mount -t overlay -o lowerdir=lower,upperdir={upper_directory},workdir=$PWD/disk/work overlay outbox");
