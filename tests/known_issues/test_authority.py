@@ -1,11 +1,12 @@
-"""Open bugs of a restored authority."""
+"""Open bugs and regression checks of a restored authority."""
 
 import pytest
-from entries import create_check, run_entry
+from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("authority.check_used_token_after_restore", "only the directory records a token's use", strict=True),
+    create_regression("authority.check_used_token_after_restore"),
+    create_check("authority.check_used_token_after_snapshot", "only the directory records a token's use", strict=True),
     create_check("authority.check_assigned_network_after_restore", "only the directory records a network's owner", strict=True),
 ]
 # fmt: on

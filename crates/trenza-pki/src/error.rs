@@ -131,6 +131,10 @@ pub enum Denial {
     ExpiredToken,
     #[error("the token was already used with another key")]
     UsedToken,
+    #[error(
+        "the token precedes a restore or copy of the authority, and may have been used; create a new one"
+    )]
+    RestoredToken,
     #[error("the body is not a base64 PKCS #10 request with a valid signature")]
     MalformedRequest,
     #[error(

@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{AtFlags, Dir, Mode, mkdirat, openat, renameat, unlinkat};
 use rustix::io::Errno;
@@ -43,6 +44,16 @@ impl Drop for StagedFile {
 impl Change {
     /// Writes `content` durably, under a temporary name beside `path`.
     pub fn stage_file(&mut self, path: PathBuf, content: &str, mode: u32) -> Result<(), Error> {
+        self.stage_content(path, |_| Ok(content), mode)
+    }
+
+    /// Like [`Self::stage_file`], for content that depends on the new file.
+    pub(crate) fn stage_content<T: AsRef<str>>(
+        &mut self,
+        path: PathBuf,
+        build_content: impl FnOnce(&File) -> io::Result<T>,
+        mode: u32,
+    ) -> Result<(), Error> {
         let write = || {
             let staged = StagedFile {
                 directory: open_directory(get_directory(&path))?,
@@ -56,7 +67,7 @@ impl Change {
                 Mode::from(PRIVATE_MODE),
             )?);
             inherit_owner(&file, &staged.directory)?;
-            file.write_all(content.as_bytes())?;
+            file.write_all(build_content(&file)?.as_ref().as_bytes())?;
             file.set_permissions(PermissionsExt::from_mode(mode))?;
             file.sync_all().map(|()| staged)
         };
@@ -129,6 +140,12 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     let content =
         trusted_path::read_file(path).map_err(|error| describe_error("read", path, error))?;
     Ok(String::from_utf8_lossy(&content).into_owned())
+}
+
+/// Since the Unix epoch. `None` if the file system has no birth times.
+pub(crate) fn read_birth_time(file: &File) -> Option<Duration> {
+    let time = file.metadata().ok()?.created().ok()?;
+    time.duration_since(UNIX_EPOCH).ok()
 }
 
 /// Gives what root has just created to the owner of its directory, as whom the certificate server runs.

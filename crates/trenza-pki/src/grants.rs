@@ -2,13 +2,15 @@
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use trenza_linux::trusted_path::{OFlags, open_path};
 
 use crate::Error;
-use crate::files::{list_entries, read_text};
+use crate::files::{list_entries, read_birth_time, read_text};
 
 /// Holds a [`TokenGrant`] in `<token ID>.json` for each token.
 pub(crate) const TOKEN_DIRECTORY: &str = "tokens";
@@ -30,6 +32,17 @@ pub(crate) struct TokenGrant {
     pub assignment: Assignment,
     /// That of the certificate's [`Lineage`](trenza_proto::tls::Lineage). Release 0.5 wrote none.
     pub generation: Option<u64>,
+    /// That of the file that `trenza cert token` wrote. No copy has it, and a copy may lack the token's use.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub birth_time: Option<Duration>,
+}
+
+impl TokenGrant {
+    /// Whether `path`, from which this was read, is known to be another file than the original.
+    pub fn is_copy(&self, path: &Path) -> std::io::Result<bool> {
+        let birth_time = read_birth_time(&open_path(path, OFlags::RDONLY | OFlags::NONBLOCK)?);
+        Ok((self.birth_time.zip(birth_time)).is_some_and(|(left, right)| left != right))
+    }
 }
 
 #[derive(Default, Deserialize, Serialize)]

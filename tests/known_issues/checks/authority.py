@@ -53,8 +53,17 @@ def try_enrolment(name: str) -> bool:
 
 def check_used_token_after_restore(has_trigger: bool) -> None:
     """A token that was used after the backup enrols no second key."""
+    assert_token_refused("cp -a pki backup", has_trigger)
+
+
+def check_used_token_after_snapshot(has_trigger: bool) -> None:
+    """The same holds for a snapshot, which keeps birth times as hard links do."""
+    assert_token_refused("cp -al pki backup", has_trigger)
+
+
+def assert_token_refused(backup_command: str, has_trigger: bool) -> None:
     run_cert("init")
-    run_shell(f"{TRENZA} cert token --name ambulance-1 > token; cp -a pki backup")
+    run_shell(f"{TRENZA} cert token --name ambulance-1 > token; {backup_command}")
     with run_server():
         if not try_enrolment("first"):
             raise SetupError("the first enrolment has failed")

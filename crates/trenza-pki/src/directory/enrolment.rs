@@ -19,7 +19,9 @@ use x509_parser::prelude::{FromDer, X509Certificate};
 use super::{
     AuthorityDirectory, IssueRequest, check_name, compute_validity, list_uris, select_networks,
 };
-use crate::files::{PRIVATE_MODE, PUBLIC_MODE, create_directory, read_certificates, read_text};
+use crate::files::{
+    PRIVATE_MODE, PUBLIC_MODE, create_directory, read_birth_time, read_certificates, read_text,
+};
 use crate::grants::{
     Assignment, LateRenewal, RENEWAL_DIRECTORY, RenewalGrant, TOKEN_DIRECTORY, TokenGrant,
     list_grants, read_grant,
@@ -73,7 +75,8 @@ impl AuthorityDirectory {
         check_name(Role::Vehicle, name)?;
         let revoked = RevokedSet::read(&self.get_list_path())?;
         let own = self.read_own_records(name, &revoked)?;
-        let grant = TokenGrant {
+        let mut grant = TokenGrant {
+            birth_time: None,
             generation: Some(self.select_bars(&revoked)?.compute_generation(name)),
             assignment: self.assign_networks(name, request.networks.clone(), &own)?,
             name: name.clone(),
@@ -92,7 +95,11 @@ impl AuthorityDirectory {
             self.stage_end_of_assignment(&mut change, name)?;
         }
         create_directory(&self.path.join(TOKEN_DIRECTORY))?;
-        change.stage_json(self.build_token_path(&token), &grant, PRIVATE_MODE)?;
+        let build_content = |file: &_| {
+            grant.birth_time = read_birth_time(file);
+            Ok(serde_json::to_string(&grant)? + "\n")
+        };
+        change.stage_content(self.build_token_path(&token), build_content, PRIVATE_MODE)?;
         Ok((change, token))
     }
 
@@ -151,8 +158,8 @@ impl AuthorityDirectory {
         public_key: &[u8],
         validity: Duration,
     ) -> Result<Chain, Error> {
-        let grant: TokenGrant =
-            read_grant(&self.build_token_path(token))?.ok_or(Denial::UnknownToken)?;
+        let path = self.build_token_path(token);
+        let grant: TokenGrant = read_grant(&path)?.ok_or(Denial::UnknownToken)?;
         let _lock = self.lock_name(&grant.name)?;
         let (record_id, mut change) = (token.compute_id(), Change::default());
         // A restore brings back the tokens that a revocation has withdrawn.
@@ -173,9 +180,14 @@ impl AuthorityDirectory {
         if grant.expiry_s < UnixTime::now().as_secs() {
             return Err(Denial::ExpiredToken.into());
         }
+        // With a record, this is the token's own key, whose certificate must be replaced.
+        let has_record = fs_err::exists(self.build_record_path(&grant.name, &record_id))?;
+        if !has_record && grant.is_copy(&path)? {
+            return Err(Denial::RestoredToken.into());
+        }
         let order = Order {
             name: &grant.name,
-            assignment: grant.assignment,
+            assignment: grant.assignment.clone(),
             lineage: Lineage::new(
                 (grant.generation)
                     .unwrap_or_else(|| Bars::default().compute_generation(&grant.name)),
@@ -183,7 +195,15 @@ impl AuthorityDirectory {
             record_id,
             obtained_with: None,
         };
-        self.fill_order(change, order, public_key, validity)
+        let chain = self.fill_order(change, order, public_key, validity)?;
+        // A restore in place may remove the record and keep an unchanged file, so the original goes too.
+        let mut change = Change::default();
+        if let Err(error) =
+            (change.stage_json(path, &grant, PRIVATE_MODE)).and_then(|()| change.commit())
+        {
+            tracing::warn!(%error, "cannot replace the file of a used token");
+        }
+        Ok(chain)
     }
 
     /// The chain for the holder of the private keys of both the chain `presented` and `public_key`.

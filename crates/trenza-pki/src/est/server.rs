@@ -425,9 +425,10 @@ impl Server {
         self.denial_count.fetch_add(1, Relaxed);
         warn!(%peer, name = ?PeerIdentity::new(chain.clone()).name(), reason = %denial, "refused a request");
         let status = match denial {
-            Denial::UnknownToken | Denial::ExpiredToken | Denial::UsedToken => {
-                StatusCode::UNAUTHORIZED
-            }
+            Denial::UnknownToken
+            | Denial::ExpiredToken
+            | Denial::UsedToken
+            | Denial::RestoredToken => StatusCode::UNAUTHORIZED,
             Denial::MalformedRequest | Denial::UnsupportedKey | Denial::UnsupportedSignature(_) => {
                 StatusCode::BAD_REQUEST
             }

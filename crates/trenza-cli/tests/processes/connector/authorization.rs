@@ -2,8 +2,13 @@
 
 use std::fs;
 
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde_json::json;
 use toml::toml;
 use trenza_testbed::{Node, Service, Testbed};
+use trenza_wire::connector::{Certificate, GatewayRequest, RelayHeader, VehicleStreamId};
+use trenza_wire::protocol::write_message;
 
 use super::{create_connector_testbed, start_connector_testbed};
 use crate::operations::*;
@@ -44,6 +49,45 @@ fn a_vehicle_certificate_cannot_connect_to_a_connector() {
     let mut testbed = create_connector_testbed(1, 1);
     use_vehicle_certificate(&mut testbed.gateways[0]);
     assert_handshake_refused(testbed);
+}
+
+/// An open bug (journal/gateway-key-as-any-vehicle.md). The vehicle is not running, and its key is not read.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the service got a connection without the vehicle's key")]
+async fn known_issue_a_gateways_key_opens_no_connection_for_an_absent_vehicle() {
+    let mut testbed = create_connector_testbed(1, 1);
+    testbed.connectors[0].start().unwrap();
+    let pki = testbed.directory().join("pki");
+    let credentials = trenza::CredentialFiles {
+        ca: pki.join("ca.pem"),
+        certificate: pki.join("gateway.test.pem"),
+        private_key: pki.join("gateway.test.key"),
+        revocation_list: None,
+    };
+    let address = testbed.get_connector_address(0);
+    let mut config = trenza::ClientConfig::new([address], "connector", credentials);
+    config.roles = trenza_proto::tls::PeerRoles::GatewayToConnector;
+    let endpoint = trenza::Endpoint::client(config).unwrap();
+    let connection = endpoint.connect(trenza::Class::Realtime).await.unwrap();
+    let certificate = CertificateDer::from_pem_file(pki.join("ambulance-001.pem")).unwrap();
+    let request = json!({ "type": "tcp", "service": Service::Monitor.name(), "class": "realtime" });
+    let header = GatewayRequest::Relay(RelayHeader {
+        certificates: vec![Certificate(certificate.to_vec())],
+        address,
+        id: VehicleStreamId {
+            connection: 0,
+            stream: 0,
+        },
+        request: serde_json::from_value(request).unwrap(),
+        confirms_vehicle: false,
+    });
+    let (mut send, _receive) = connection.open_bi().await.unwrap();
+    write_message(&mut send, &header).await.unwrap();
+    send.write_all(b"sample").await.unwrap();
+    assert!(
+        testbed.accept(Service::Monitor).is_err(),
+        "the service got a connection without the vehicle's key"
+    );
 }
 
 #[test]

@@ -107,6 +107,36 @@ fn the_server_takes_back_the_revocations_that_a_restore_has_lost() {
 }
 
 #[test]
+fn a_restored_token_enrols_no_second_key() {
+    for restore in [
+        "rm -r pki/issued pki/tokens; cp -a backup/issued backup/tokens pki",
+        "rm -r pki/issued; cp -an backup/. pki || true",
+    ] {
+        let mut testbed = create_clean_testbed(1, 1, 200);
+        let directory = testbed.directory().to_owned();
+        let run_script = |script| {
+            run_successfully(
+                Command::new("sh")
+                    .args(["-ec", script])
+                    .current_dir(&directory),
+            )
+        };
+        let token = run_cert(&testbed, "token --name van");
+        run_script("cp -a pki backup");
+        let _server = start_server(&testbed);
+        run_successfully(&mut create_enrol_command(&mut testbed, token.as_bytes()));
+        run_script("rm own.pem own.key");
+        run_script(restore);
+        assert_failure(
+            &mut create_enrol_command(&mut testbed, token.as_bytes()),
+            "precedes a restore",
+        );
+        let token = run_cert(&testbed, "token --name van");
+        run_successfully(&mut create_enrol_command(&mut testbed, token.as_bytes()));
+    }
+}
+
+#[test]
 fn a_revoked_name_does_not_renew_into_a_new_authority() {
     let mut testbed = create_direct_fleet(1);
     replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
