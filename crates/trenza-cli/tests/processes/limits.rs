@@ -3,6 +3,7 @@
 
 mod bystander;
 mod loads;
+mod servers;
 
 use std::time::Duration;
 
@@ -159,8 +160,16 @@ fn run_case(case: Case) {
     bystander.verify_flows(&testbed);
 }
 
-/// Both vehicles have lossy links and a UDP forward for video.
 fn start_testbed(case: &Case) -> Testbed {
+    let mut testbed = create_limit_testbed(case.has_connector);
+    let settings = toml! { limits = (case.limits.clone()) };
+    testbed.gateways[0].merge_config(settings).unwrap();
+    testbed.start().unwrap();
+    testbed
+}
+
+/// Both vehicles have lossy links and a UDP forward for video.
+fn create_limit_testbed(has_connector: bool) -> Testbed {
     let mut testbed = Testbed::new(TestbedConfig {
         program: PROGRAM.into(),
         gateway_count: 1,
@@ -169,7 +178,7 @@ fn start_testbed(case: &Case) -> Testbed {
         seed: 1,
     })
     .unwrap();
-    if case.has_connector {
+    if has_connector {
         testbed.add_connectors(1).unwrap();
     }
     for vehicle_index in [CAUSE, BYSTANDER] {
@@ -186,18 +195,14 @@ fn start_testbed(case: &Case) -> Testbed {
             .first_mut()
             .unwrap_or(&mut testbed.gateways[0]);
         node.merge_config(services).unwrap();
-        if case.has_connector {
+        if has_connector {
             testbed.add_connector_service(&name).unwrap();
         }
     }
     // The cause fills its buffers sooner without the emulator.
     set_emulation(&mut testbed, false);
-    let settings = toml! {
-        workers = 1
-        limits = (case.limits.clone())
-    };
+    let settings = toml! { workers = 1 };
     testbed.gateways[0].merge_config(settings).unwrap();
-    testbed.start().unwrap();
     testbed
 }
 
