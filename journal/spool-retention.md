@@ -46,3 +46,7 @@ No event shows such a failure, so the budget is now 1/64. That alone retained no
 
 **Checksums.** A large file's record used to precede its checksum, so an overwrite between them was never found. Such a record now ends with its power cycle. That marks a complete file if the power fails while it is read back,
 so the read starts at the close instead of at the next scan. Marking every file that changes before its comparison would have marked each rename after a boot; its logged length is compared instead.
+
+**Writes after the retention.** `write_after_spool_retention` holds the inode through `O_PATH`, as an `open` does that has resolved its path and then stalls. No lease, lock or `stat` shows that reference, so the agent has the same inputs as for a file that nobody holds.
+It must delete those at some time, or the disk fills, and the write can come after any such time. Holding the deleted file open only moves that time, and a restart ends it.
+`IN_DELETE_SELF` might have told, after the deletion, whether a reference remains. With the agent's own descriptor opened through a second hard link, Linux 7.3 sent it in neither case. Searching `/proc/*/fd` needs the right to trace the producer, and does not show an `open` in progress.

@@ -56,3 +56,10 @@ and a file that was half old and half new kept its name. Records now have a CRC-
 | Read each file before its record | Only up to 1 MiB. A recording would delay every other record, so it is read later, without the log's lock |
 | Compare while the log is opened | No: `sync-spool` has 3 s at boot, and must log the new power cycle first. The log notes which checksums are unverified, and they are compared in the background or before the upload |
 | Mark a file that changes before its comparison, or has no checksum | No: that marks complete files after clean reboots and upgrades. This window stays open |
+
+### Records of release 0.4
+
+They have no checksum. Take a file that 0.4 has recorded, a clean shutdown, and the new release's first start. Or take the same record, an overwrite whose data reaches the disk without its mtime, and a power loss.
+The new release sees another boot ID, the same log, and the recorded size and mtime in both; only the content differs, and nothing stored says what it should be. Release 0.4 logs nothing at a shutdown that rules out a later write.
+So a rule marks both or neither. Marking both renames every complete file of the backlog in each upgrade that ends with a reboot, as a firmware image does. Marking neither is wrong only if a producer overwrites a file that already belongs to the agent,
+and the power fails before the next journal commit. The second stays, as `known_issue_a_file_that_release_0_4_recorded_is_marked_after_a_power_loss_of_its_host`. Any start of 0.5 or later adds the checksums.

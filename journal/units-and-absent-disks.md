@@ -73,3 +73,6 @@ A store below a mount point still makes that file system writable, since its own
 
 No arrangement of mounts avoids that. A mount is writable as a whole, so a writable subdirectory needs a second mount of the same file system. The host's `umount` does not reach that one, and it keeps the disk in use.
 A root process beside each daemon could remove it at every change of the host's mounts, but the host's `umount` would then report success while a gateway still gave receipts from the disk. A store that is its own mount point has neither fault.
+
+Landlock was tried on Linux 7.3, with one rule for the store's directory. It denied a write beside the store, and did not delay `umount`. But the rule ended with that `umount`: the store was denied after the same disk was mounted again, and after a replacement.
+A process cannot widen its own rules, so each new mount would need a restart, which ends the feeds of direct services. A rule for a directory above the mount point outlasts the mount, and allows the whole disk again.
