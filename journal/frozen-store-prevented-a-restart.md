@@ -14,19 +14,32 @@ would also let the supervisor see the exit, at the cost of a protocol and a copy
 
 **Cost.** One more thread, and one more wake for each report of the store.
 
-**Still open.** A supervisor learns of the exit only when the last thread ends. systemd therefore does not restart the gateway by itself, and `systemctl restart` first waits for its stop timeouts. A sandbox that forbids `unshare`, as Docker's does, keeps the shared table.
+**Limit.** A sandbox that forbids `unshare`, as Docker's does, keeps the shared table.
 
 **Test.** `a_gateway_that_is_killed_during_a_blocked_upload_can_start_again`.
 
 ## Why one process cannot exit
 
 A write to a frozen file system waits for the thaw, and SIGKILL does not end that wait, as `exit_with_frozen_store` shows. A parent learns of an exit only after the process's last thread. A freeze can begin between any check and the write
-that follows it. So a process that writes files, to its store or to its state directory, cannot be sure to exit, and only a second process could fix this. None of these was built:
+that follows it. So a process that writes files, to its store or to its state directory, cannot be sure to exit, and only a second process could fix this.
 
-| Option | What stands in its way |
+## A restart under systemd
+
+Under systemd 252, a gateway was killed while an upload blocked in its frozen store.
+
+| Option | Result |
 | --- | --- |
-| A process for the store | A protocol and a copy of every byte, and another for the state directory |
-| The store's threads as processes that share the memory | Tokio's pool creates those threads, and one that is killed alone would keep its locks |
-| A small parent that the supervisor watches | A pause or a measurement by process ID would reach the wrong process |
+| `WatchdogSec=60` | The feed returned after 418 s: the watchdog, and four stop timeouts of 90 s. Those cannot be short, since they bound the drain too. A watchdog also kills a process that was only paused |
+| A process for the store, or its threads as processes | Not built. The first needs a protocol and a copy of every byte, and in the second, one that is killed alone would keep its locks |
+| A shell script as the parent | Not kept: a copied unit would need one more file, and would not start without it |
+| **A parent in the program, with `KillMode=process`** | The feed returned after 1.6 s with `systemctl kill -s KILL`, after 3.5 s if only the gateway was killed, and after 4.6 s with `systemctl restart` and a drain of 2 s |
 
-An independent check, by a model, agreed that the process cannot exit, and noted that a restart may need no second one: with `WatchdogSec=`, systemd would time the unit out. That is untried, so the bug is open and not impossible.
+The parent passes a pipe to the gateway. The store's threads do not have it, so it ends exactly when the sockets and the lock are free. The parent then waits up to 2 s for an exit code, and exits.
+The gateway has a parent death signal, so none outlives its unit. The unit asks for the parent by `TRENZA_USE_PARENT=1`, which an earlier release ignores. Any other start has one process, as before.
+
+**Cost.** The parent takes 6 MiB of anonymous memory, and is the unit's `MainPID`. `systemctl kill` sends its SIGTERM to both, and the second one ends the drain.
+
+**Still open.** A write to a frozen state disk blocks a thread that has the sockets, so neither a gateway nor a connector can start again before the thaw.
+Without the parent, a supervisor sees no exit, as `exit_with_frozen_store` shows.
+
+**Tests.** `the_parent_of_a_gateway_that_ends_during_a_blocked_upload_exits`, `the_parent_forwards_a_reload_and_a_stop_and_has_the_gateways_exit_code`. The unit was checked in a container with systemd, which the tests do not have.

@@ -9,8 +9,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::config::{AgentConfig, Config};
 use crate::{
-    agent, cert, check, config, connector, daemon, demo, emulate, enrol, gateway, routing,
-    send_command, status, store_command,
+    agent, cert, check, config, connector, daemon, demo, emulate, enrol, gateway, parent_process,
+    routing, send_command, status, store_command,
 };
 
 /// Threads for file reads and DNS in a process that otherwise runs on its main thread.
@@ -94,7 +94,12 @@ fn run_command(command: Command) -> Result<()> {
         {
             bail!("this program is built for vehicles; that subcommand needs the full program")
         }
-        Command::Gateway(arguments) => gateway::run(&arguments),
+        Command::Gateway(_) if parent_process::is_requested() => {
+            run_on_main_thread(parent_process::run_child())
+        }
+        Command::Gateway(arguments) => {
+            parent_process::bind_to_parent().and_then(|()| gateway::run(&arguments))
+        }
         Command::Connector(arguments) => run_on_main_thread(connector::run(&arguments)),
         Command::Agent(arguments) => run_on_main_thread(agent::run(&arguments)),
         Command::Send(arguments) => run_on_main_thread(send_command::run(&arguments)),

@@ -16,6 +16,7 @@ pub mod embedded;
 mod emulate;
 mod enrol;
 mod gateway;
+mod parent_process;
 mod routing;
 mod send_command;
 mod status;
