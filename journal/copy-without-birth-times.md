@@ -30,6 +30,6 @@ For an ID file of release 0.5, a gateway on FUSE creates the directory, and keep
 
 **Cost.** One directory and one empty file in each store. Where the ctime decides, `chown -R`, `chmod -R` or a repair by a distributed file system stops uploads until `trenza store adopt`; the files stay on the vehicles.
 
-**Still open.** An ID file of release 0.5 has no such time, so a gateway that has not used that store under 0.6 compares only inode numbers there. One `trenza store adopt` ends that. A FUSE server that reports the mtime as the ctime hides a copy that keeps mtimes.
+**Still open.** An ID file of release 0.5 has no such time, so a gateway that has not used that store under 0.6 compares only inode numbers there. One `trenza store adopt` ends that (`receipt_from_copy_of_earlier_store_without_record`). A FUSE server that reports the mtime as the ctime hides a copy that keeps mtimes.
 
 **Tests.** `receipt_from_unfinished_copy_on_fuse`, `receipt_from_copy_of_earlier_store_on_fuse` and `store_on_fuse_after_backup_and_remount`.

@@ -14,6 +14,7 @@ ENTRIES = [
     create_check("store_moves.check_receipt_of_isolated_gateway_after_store_move", "it looks like an outage of the peers", strict=True),
     create_regression("store_moves.check_receipt_from_unfinished_copy_on_fuse", marks=[NEEDS_FUSE]),
     create_regression("store_moves.check_receipt_from_copy_of_earlier_store_on_fuse", marks=[NEEDS_FUSE]),
+    create_check("store_moves.check_receipt_from_copy_of_earlier_store_without_record", "only inode numbers are compared", strict=True, marks=[NEEDS_FUSE]),
     create_regression("store_moves.check_store_on_fuse_after_backup_and_remount", marks=[NEEDS_FUSE]),
 ]
 # fmt: on

@@ -74,6 +74,18 @@ def check_receipt_from_unfinished_copy_on_fuse(has_trigger: bool) -> None:
 
 def check_receipt_from_copy_of_earlier_store_on_fuse(has_trigger: bool) -> None:
     """The same holds for a store of release 0.5, once this gateway has used it."""
+    assert_copy_refused(start_on_earlier_store(), has_trigger)
+
+
+def check_receipt_from_copy_of_earlier_store_without_record(has_trigger: bool) -> None:
+    """The same holds for a gateway that has lost its record of that store."""
+    gateway = start_on_earlier_store()
+    gateway.stop_process()
+    run_shell("rm */upload-store")
+    assert_copy_refused(gateway, has_trigger)
+
+
+def start_on_earlier_store() -> Daemon:
     gateway = start_on_fuse()
     gateway.stop_process()
     for path in (Path("store/.trenza/store.json"), *Path().glob("*/upload-store")):
@@ -83,7 +95,7 @@ def check_receipt_from_copy_of_earlier_store_on_fuse(has_trigger: bool) -> None:
     run_shell("rm -r store/.trenza/origin")
     gateway.start_process()
     require_receipt("upgraded")
-    assert_copy_refused(gateway, has_trigger)
+    return gateway
 
 
 def check_store_on_fuse_after_backup_and_remount(has_trigger: bool) -> None:
