@@ -51,7 +51,7 @@ and for a remote one 20 ms after the failure. Between 8 and 52 long messages tha
 
 - **A node crashes with a message in transit.** It may have written the bytes to the service just before. The agent gets the same packets in both cases, and TCP gives the service no identifier by which to drop a second copy.
   A log on the node's disk would only move the doubt to between its write and the socket's. So either this loss or a repetition must be allowed. The message is counted and logged.
-- **A message is partly delivered when its node stops.** Its service has a prefix and a reset, on a socket that has ended with the process. A new connection would repeat the prefix. An upgrade in place keeps the socket.
+- **A message is partly delivered when its node stops.** Its service has a prefix and a reset, on a socket that has ended with the process. A new connection would repeat the prefix. An upgrade in place keeps the socket, and a stop [waits for up to 4 minutes](stop-cut-off-long-messages.md).
 - **A client shuts down, aborts and reuses its port while the agent is paused.** The kernel then has the same error and the same counts as after a close and a reuse
   (`without_a_forward_a_reused_port_is_indistinguishable_from_an_abort_after_a_keepalive_probe`). Only a [filter](tcp-relay-states.md) that is set between the FIN and the reset separates them, and a paused process sets none.
   Discarding in doubt would lose messages. Bytes in a modem's queue cannot be recalled either, so aborted ones arrive as late as that queue delivers them.

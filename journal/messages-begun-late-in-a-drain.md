@@ -66,7 +66,7 @@ A burst of 64 KiB needs no measurement, and a message whose acknowledgments paus
 The five backlogs of the table above took 20.5, 24.7, 14.7, 18.2 and 8.7 s, against 20.5, 23.5, 14.7, 18.7 and 8.6 (one run each).
 
 **What remains.** Each forward begins one message at once, so that another's long one cannot delay an urgent one. Messages that have begun on a fast link stay incomplete when its rate falls.
-One can also need longer than the drain: a stop needs a limit, and a new connection would repeat its first bytes. `known_issue_a_stopping_connector_completes_a_long_message` shows that.
+One can also need longer than the drain, so a stop [now waits](stop-cut-off-long-messages.md) for those that have begun.
 A message counts with the bytes that its client has written: `sock_diag` has those of a local one, and a remote one with a full window is taken to have 1 MiB more. Clients that connect before they write can still begin together.
 
 **Cost.** On a slow link, a short message waits behind two long ones, where it used to wait behind 4 MiB. One in transit to the only connector waits for its restart.

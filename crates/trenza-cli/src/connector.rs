@@ -23,8 +23,8 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures_util::future::OptionFuture;
 use tokio::net::UnixStream;
+use tokio::sync::watch;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::{error, info};
 use trenza::resumable::{Acceptor, AcceptorConfig};
@@ -40,7 +40,7 @@ use trenza_wire::status::{ConnectorStatus, Status};
 use trenza_wire::upload::Manifest;
 
 use self::authorization::Authorizer;
-use self::drain::drain_streams;
+use self::drain::{DrainStage, drain_streams};
 use self::listeners::Listeners;
 use self::node_id::derive_node_id;
 use self::snapshot::{Snapshot, WaitingStreams};
@@ -88,8 +88,8 @@ struct ConnectorContext {
     streams: Arc<StreamTable>,
     waiting_streams: WaitingStreams,
     stop_records: StopRecords,
-    /// Cancelled at SIGTERM.
-    drain: CancellationToken,
+    /// Set at SIGTERM.
+    drain: watch::Sender<Option<DrainStage>>,
 }
 
 struct Connector {
@@ -154,7 +154,7 @@ pub async fn run(arguments: &ConnectorArguments) -> Result<()> {
         streams: StreamTable::new(&services),
         waiting_streams: WaitingStreams::default(),
         stop_records: StopRecords::open(&config.state_directory),
-        drain: CancellationToken::new(),
+        drain: watch::Sender::default(),
         services,
         tunnel,
         tunnel_failure,

@@ -89,21 +89,32 @@ pub fn raise_descriptor_limit() {
 /// Ends `systemctl start`, which therefore fails if the process cannot start.
 /// The variable may be inherited from an unrelated service, so a failure stops nothing.
 pub fn notify_readiness() {
+    notify_service_manager("READY=1");
+}
+
+/// Keeps systemd from killing a process whose stop lasts until `deadline`, and then has to save its state.
+pub fn extend_stop_timeout(deadline: tokio::time::Instant) {
+    const EXIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
+    let timeout = deadline + EXIT_TIMEOUT - tokio::time::Instant::now();
+    notify_service_manager(&format!("EXTEND_TIMEOUT_USEC={}", timeout.as_micros()));
+}
+
+fn notify_service_manager(assignment: &str) {
     if let Some(name) = std::env::var_os("NOTIFY_SOCKET").filter(|name| !name.is_empty())
-        && let Err(error) = send_readiness(&name)
+        && let Err(error) = send_notification(&name, assignment)
     {
         warn!(?name, %error, "cannot write to NOTIFY_SOCKET");
     }
 }
 
 /// A name that starts with '@' is in the abstract namespace (sd_notify(3)).
-fn send_readiness(socket_name: &OsStr) -> io::Result<()> {
+fn send_notification(socket_name: &OsStr, assignment: &str) -> io::Result<()> {
     let address = match socket_name.as_bytes().strip_prefix(b"@") {
         Some(name) => SocketAddr::from_abstract_name(name)?,
         None => SocketAddr::from_pathname(socket_name)?,
     };
     UnixDatagram::unbound()?
-        .send_to_addr(b"READY=1\n", &address)
+        .send_to_addr(format!("{assignment}\n").as_bytes(), &address)
         .map(drop)
 }
 

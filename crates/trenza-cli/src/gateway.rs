@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::info;
 use trenza::{CredentialSource, Credentials, Endpoint, PeerIdentity, PeerRoles, ServerConfig};
-use trenza_forward::service::Services;
+use trenza_forward::service::{MAX_STOP_DURATION, Services};
 use trenza_linux::allocator::release_memory_periodically;
 use trenza_upload::{UploadReceiver, start_store_query};
 use trenza_wire::status::{CredentialStatus, EventList, GatewayStatus, ServiceStatus, Status};
@@ -36,7 +36,9 @@ use crate::config::{
     Config, ConnectorServiceConfig, FixedKeys, GatewayConfig, GatewayServiceConfig, Name, Role,
 };
 use crate::control::{ControlHandler, ControlListener, StatusSource};
-use crate::daemon::{DaemonArguments, Signals, build_transport_config, notify_readiness};
+use crate::daemon::{
+    DaemonArguments, Signals, build_transport_config, extend_stop_timeout, notify_readiness,
+};
 use crate::status::http;
 
 /// Threads for status and metrics, which must not delay the endpoint's workers.
@@ -339,7 +341,7 @@ impl Gateway {
         Ok(())
     }
 
-    /// Returns once the agents have left or `drain_timeout_s` has passed.
+    /// Returns once the agents have left or `drain_timeout_s` has passed, and the begun messages are complete.
     async fn drain(&self) {
         let timeout_s = self.config.drain_timeout_s;
         info!(timeout_s, "gateway draining");
@@ -349,7 +351,10 @@ impl Gateway {
         let timeout = Duration::from_secs(timeout_s.into());
         // An idle drain ends before the next sample, and the saved view would lack the latest vehicles.
         self.node.fleet.sample(&self.endpoint.link_stats());
-        let deadline = tokio::time::Instant::now() + timeout;
+        let start = tokio::time::Instant::now();
+        let (mut deadline, messages) = (start + timeout, &self.node.services.begun_messages);
+        // This starts their timeouts.
+        messages.count_progressing();
         self.node.flows.close();
         let flow_timeout = timeout.saturating_sub(STOPPING_DURATION);
         let wait_for_flows = async {
@@ -358,6 +363,18 @@ impl Gateway {
             self.node.flows.wait().await;
         };
         let _ = tokio::time::timeout(flow_timeout, wait_for_flows).await;
+        if let count @ 1.. = messages.count_progressing() {
+            self.node.message_cutoff.cancel();
+            info!(
+                count,
+                "waiting for the messages that services have begun to get"
+            );
+            extend_stop_timeout(deadline.max(start + MAX_STOP_DURATION));
+            messages
+                .wait_for_completion(start + MAX_STOP_DURATION)
+                .await;
+            deadline = deadline.max(tokio::time::Instant::now() + STOPPING_DURATION);
+        }
         self.node.is_stopping.send_replace(true);
         let _ = tokio::time::timeout_at(deadline, self.node.connections.wait()).await;
     }

@@ -2,6 +2,7 @@
 
 mod alternatives;
 mod availability;
+mod begun_messages;
 mod capacity;
 mod config;
 mod delay_notices;
@@ -38,6 +39,7 @@ use trenza_wire::values::{ClassName, Name, Protocol};
 
 use self::availability::Failure;
 pub use self::availability::HealthSnapshot;
+pub use self::begun_messages::{BegunMessages, MAX_STOP_DURATION};
 pub use self::capacity::CapacityMonitor;
 pub use self::config::ServiceConfig;
 use self::delay_notices::NoticeHistory;
@@ -311,6 +313,7 @@ pub struct Services {
     udp_preparations: TaskTracker,
     pub notices: Arc<DelayNotices>,
     pub capacity: Arc<CapacityMonitor>,
+    pub begun_messages: BegunMessages,
 }
 
 impl Services {
@@ -322,6 +325,7 @@ impl Services {
             udp_preparations: TaskTracker::new(),
             notices: Arc::default(),
             capacity: Arc::default(),
+            begun_messages: BegunMessages::default(),
         })
     }
 

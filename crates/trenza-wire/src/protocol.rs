@@ -97,6 +97,17 @@ pub enum Request {
         instance: InstanceId,
         stream: ResumableId,
     },
+    /// Says whether the client of `stream` may have closed, so that a stop of `instance` waits for its bytes.
+    /// The answer is [`Refusal::OutcomePending`] if that process has taken the mark.
+    Mark {
+        service: Name,
+        class: ClassName,
+        instance: InstanceId,
+        stream: ResumableId,
+        is_message: bool,
+    },
+    /// Like [`Request::Mark`], for a [`Request::Tcp`] stream of this connection.
+    DirectMark { stream: u64, is_message: bool },
     /// Gives the connection a random name, which outlasts the gateway's process. The answer is an
     /// [`Identification`].
     Identify { token: u64 },
@@ -144,6 +155,7 @@ impl Request {
             | Self::Udp(UdpRequest { service, class, .. })
             | Self::Session { service, class, .. }
             | Self::Outcome { service, class, .. }
+            | Self::Mark { service, class, .. }
             | Self::Attach { service, class, .. } => Some((service, *class)),
             _ => None,
         }
@@ -152,7 +164,7 @@ impl Request {
     pub fn is_resumable(&self) -> bool {
         matches!(
             self,
-            Self::Session { .. } | Self::Attach { .. } | Self::Outcome { .. }
+            Self::Session { .. } | Self::Attach { .. } | Self::Outcome { .. } | Self::Mark { .. }
         )
     }
 

@@ -16,6 +16,7 @@ use trenza_wire::protocol::{Refusal, Request, Stream, read_message, write_messag
 
 use super::ConnectorContext;
 use super::authorization::Credential;
+use super::drain::DrainStage;
 use super::errors::{find_refusal, log_error};
 use super::plain_receiver::PlainReceiver;
 use super::streams::StreamRequest;
@@ -99,7 +100,9 @@ async fn serve_request(
         ticket: request.get_ticket().map(Box::new),
     };
     stream.send.set_class(class.into());
-    if matches!(request, Request::Session { .. }) && context.drain.is_cancelled() {
+    if matches!(request, Request::Session { .. })
+        && *context.drain.borrow() == Some(DrainStage::Refusing)
+    {
         stream.refuse(Refusal::ConnectorUnreachable);
         return Ok(());
     }
@@ -110,6 +113,15 @@ async fn serve_request(
     } = request
     {
         stream.refuse(context.stop_records.find_outcome(instance, id));
+        return Ok(());
+    }
+    if let Request::Mark {
+        stream: id,
+        is_message,
+        ..
+    } = request
+    {
+        stream.refuse((context.streams).mark_stream(&origin.vehicle.name, id, is_message));
         return Ok(());
     }
     if matches!(request, Request::Attach { .. }) {
@@ -152,7 +164,7 @@ async fn announce_services(
     stream: &mut Stream,
 ) -> Result<()> {
     let _token = context.gateways.token();
-    let mut previous = None;
+    let (mut previous, mut stages) = (None, context.drain.subscribe());
     let connection = stream.receive.connection().clone();
     connection.set_default_class(Class::Realtime);
     if options.is_wan {
@@ -160,16 +172,16 @@ async fn announce_services(
     }
     loop {
         connection.send_datagram(Default::default())?;
-        let is_draining = context.drain.is_cancelled();
+        let stage = *stages.borrow_and_update();
         let announcement = Announcement {
             instance: context.instance,
             available_services: (context.services.list_available().into_iter())
                 .chain(context.tunnel.as_ref().map(|_| Name::tunnel()))
-                .filter(|_| !is_draining)
+                .filter(|_| stage.is_none())
                 .collect(),
             liveness_port: context.liveness_port,
             stopped_instances: context.stop_records.list_instances(),
-            is_stopping: is_draining,
+            is_stopping: stage == Some(DrainStage::Refusing),
             capacity: context.services.capacity.measure_capacity(),
         };
         if previous.as_ref() != Some(&announcement) {
@@ -177,7 +189,7 @@ async fn announce_services(
         }
         tokio::select! {
             result = stream.send.finished() => return Ok(result?),
-            () = context.drain.cancelled(), if !is_draining => {}
+            Ok(()) = stages.changed() => {}
             () = tokio::time::sleep(HEARTBEAT_INTERVAL) => {}
         }
     }
@@ -209,7 +221,10 @@ async fn accept_pipe(
         Accepted::Stream {
             mut sender, kind, ..
         } if context.stop_records.is_stopped()
-            || (context.drain.is_cancelled() && kind == StreamKind::Bytes && tunnel.is_none()) =>
+            || (kind == StreamKind::Bytes
+                && tunnel.is_none()
+                && (context.drain.borrow())
+                    .is_some_and(|stage| !stage.accepts_class(origin.class))) =>
         {
             sender.reset(Refusal::ConnectorStopped as u64);
         }

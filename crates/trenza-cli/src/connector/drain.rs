@@ -1,17 +1,23 @@
 //! What a connector still does after SIGTERM.
 //!
-//! Invariant: it accepts no new message, and begins none late, since its exit could cut that off. It exits
-//! once those that it has begun are delivered, or after [`DRAIN_TIMEOUT`]. A closed client sees no reset.
+//! Invariant: it exits only after a period in which it has refused new connections, and only once the messages
+//! that it has begun are delivered, have stalled, or have had [`MAX_STOP_DURATION`]. A closed client sees no
+//! reset. While it waits for long ones, it serves the vehicles that have no other connector.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tracing::warn;
+use tracing::{info, warn};
 use trenza::resumable::StreamKind;
+use trenza_forward::service::MAX_STOP_DURATION;
 use trenza_wire::protocol::Refusal;
 
 use super::ConnectorContext;
+use super::streams::OpenStream;
+use crate::config::ClassName;
+use crate::daemon::extend_stop_timeout;
 
 /// It is below the 10 s after which container runtimes kill a process, and the 15 s for which a
 /// new connection waits at the agent.
@@ -21,9 +27,71 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const TRANSIT_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Makes agents open their next streams elsewhere, and waits for the TCP connections that are not idle.
+#[derive(Clone, Copy, PartialEq)]
+pub enum DrainStage {
+    /// It takes no session and no TCP connection.
+    Refusing,
+    /// It waits for long messages. Gateways prefer any other connector.
+    Finishing,
+    /// The same, when a new message might not end in time.
+    FinishingLate,
+}
+
+impl DrainStage {
+    /// Whether the connector takes a new TCP connection of `class`.
+    pub fn accepts_class(self, class: ClassName) -> bool {
+        match self {
+            Self::Refusing => false,
+            Self::Finishing => true,
+            Self::FinishingLate => class == ClassName::Realtime,
+        }
+    }
+}
+
 pub async fn drain_streams(context: &ConnectorContext) {
-    context.drain.cancel();
+    let (start, messages) = (Instant::now(), &context.services.begun_messages);
+    let deadline = start + MAX_STOP_DURATION;
+    // This starts their timeouts.
+    messages.count_progressing();
+    loop {
+        refuse_streams(context).await;
+        let count = messages.count_progressing();
+        if count == 0 || Instant::now() >= deadline {
+            break;
+        }
+        info!(
+            count,
+            "waiting for the messages that services have begun to get"
+        );
+        extend_stop_timeout(deadline);
+        context.acceptor.keep_session_pipes();
+        for (stage, end_time) in [
+            (DrainStage::Finishing, start + MAX_STOP_DURATION / 2),
+            (DrainStage::FinishingLate, deadline),
+        ] {
+            if Instant::now() < end_time {
+                context.drain.send_replace(Some(stage));
+                if messages.wait_for_completion(end_time).await {
+                    break;
+                }
+            }
+        }
+    }
+    let streams = context.streams.list_streams();
+    let is_unfinished = |stream: &&Arc<OpenStream>| {
+        stream.request.kind == StreamKind::Bytes && stream.has_undelivered_input()
+    };
+    if let count @ 1.. = streams.iter().filter(is_unfinished).count() {
+        warn!(
+            count,
+            "resetting connections that their services have not finished"
+        );
+    }
+}
+
+/// Makes agents open their next streams elsewhere, and waits for the TCP connections that are not idle.
+async fn refuse_streams(context: &ConnectorContext) {
+    context.drain.send_replace(Some(DrainStage::Refusing));
     let start = Instant::now();
     let arrival_end = match context.acceptor.end_session_pipes() {
         0 => start,
@@ -45,17 +113,7 @@ pub async fn drain_streams(context: &ConnectorContext) {
             stream.request.kind == StreamKind::Bytes
                 && (now < latest.1 + TRANSIT_TIMEOUT || stream.has_undelivered_input())
         });
-        if streams.is_empty() && now >= arrival_end {
-            return;
-        }
-        if now >= start + DRAIN_TIMEOUT {
-            let count = (streams.iter().filter(|each| each.has_undelivered_input())).count();
-            if count > 0 {
-                warn!(
-                    count,
-                    "resetting connections that their services have not finished"
-                );
-            }
+        if (streams.is_empty() && now >= arrival_end) || now >= start + DRAIN_TIMEOUT {
             return;
         }
         drop(streams);

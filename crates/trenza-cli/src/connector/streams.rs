@@ -73,6 +73,18 @@ impl StreamTable {
         self.streams.lock().unwrap().values().cloned().collect()
     }
 
+    /// The answer to a [`Request::Mark`](trenza_wire::protocol::Request::Mark) of `vehicle_name`.
+    pub fn mark_stream(&self, vehicle_name: &str, id: ResumableId, is_message: bool) -> Refusal {
+        let stream = self.streams.lock().unwrap().get(&id).cloned();
+        let stream = stream.filter(|each| each.request.origin.vehicle.name == vehicle_name);
+        let Some(RelaySocket::Tcp(socket)) = stream.as_ref().and_then(|each| each.socket.get())
+        else {
+            return Refusal::ServiceNotConnected;
+        };
+        (self.services.begun_messages).mark_socket(socket, is_message);
+        Refusal::OutcomePending
+    }
+
     /// Relays a stream on the current runtime. Without a `connection`, it first opens one.
     pub fn spawn_relay(
         self: &Arc<Self>,

@@ -99,6 +99,11 @@ impl ConnectionRecord {
         }
     }
 
+    /// The socket of the stream `id`, until its service has all of its bytes.
+    pub fn find_socket(&self, id: u64) -> Option<Arc<ProgramSocket>> {
+        self.0.lock().unwrap().sockets.get(&id)?.upgrade()
+    }
+
     /// Whether it could prove one of the accepted streams undelivered.
     pub fn has_undelivered_stream(&self) -> bool {
         let record = self.0.lock().unwrap();

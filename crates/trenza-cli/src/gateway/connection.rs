@@ -232,6 +232,17 @@ impl Session {
                     false => stream.abort(SENDER_CLOSED_CODE),
                 };
             }
+            Ok(Request::DirectMark {
+                stream: id,
+                is_message,
+            }) => {
+                stream.send.set_class(*self.highest_class.lock().unwrap());
+                let Some(socket) = self.record.find_socket(id) else {
+                    return stream.refuse(Refusal::ServiceNotConnected);
+                };
+                (self.node.services.begun_messages).mark_socket(&socket, is_message);
+                return stream.refuse(Refusal::OutcomePending);
+            }
             Ok(Request::Retire) => {
                 self.streams.close();
                 return;
@@ -388,7 +399,7 @@ impl Session {
                 }
                 Box::pin(self.plain_streams.serve_udp(request, &origin, id, stream)).await
             }
-            Request::Attach { .. } | Request::Outcome { .. } => {
+            Request::Attach { .. } | Request::Outcome { .. } | Request::Mark { .. } => {
                 Err(anyhow!("service \"{name}\"").context(Refusal::ConnectorUnreachable))
             }
             // This answer is routine: it tells the agent to use plain streams.

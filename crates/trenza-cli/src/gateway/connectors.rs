@@ -252,7 +252,9 @@ impl ConnectorServices {
     fn find_target(&self, request: &Request) -> Option<(Arc<ConnectorService>, ClassName)> {
         let (name, class) = request.get_target()?;
         let service = match request {
-            Request::Attach { .. } | Request::Outcome { .. } => self.find_current_or_removed(name),
+            Request::Attach { .. } | Request::Outcome { .. } | Request::Mark { .. } => {
+                self.find_current_or_removed(name)
+            }
             _ => self.find_service(name),
         };
         Some((service?, class))
@@ -275,7 +277,9 @@ impl ConnectorServices {
             // A gateway that has just started does not know yet which connectors are live.
             let mut may_wait = service.names.iter().any(|name| name.is_starting());
             let result = match header.request {
-                Request::Attach { instance, .. } => service.find_instance(instance),
+                Request::Attach { instance, .. } | Request::Mark { instance, .. } => {
+                    service.find_instance(instance)
+                }
                 Request::Outcome { instance, .. } => service.find_successor(instance),
                 Request::Session {
                     index: Some(index), ..

@@ -187,6 +187,11 @@ impl Acceptor {
         pipe_count
     }
 
+    /// Undoes [`end_session_pipes`](Self::end_session_pipes) for later requests.
+    pub fn keep_session_pipes(&self) {
+        self.is_stopping.send_replace(false);
+    }
+
     /// Resets every stream of `owner` with `code`.
     pub fn reset_owner(&self, owner: &str, code: u64) {
         for driver in self.list_streams(owner, |_| true) {

@@ -7,6 +7,7 @@
 mod attempt;
 mod deadline;
 mod link_share;
+mod mark;
 mod monitor;
 mod receipt;
 mod sender;

@@ -1,6 +1,7 @@
 //! A process that stops at SIGTERM first delivers the messages whose clients have closed.
 
 use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::Duration;
@@ -172,21 +173,67 @@ fn a_draining_gateway_begins_no_message_that_its_exit_cuts_off() {
     check_stop_during_backlog(0, &[Service::Records], 24);
 }
 
-/// An open bug: the message needs 20 s of the link, and the drain ends after 5.
-#[test]
-#[should_panic(expected = "ConnectionReset")]
-fn known_issue_a_stopping_connector_completes_a_long_message() {
+/// Stops the service's only node once a message that needs 20 s of the link has begun.
+fn stop_during_long_message(connector_count: usize) -> (Testbed, Node, TcpStream, Vec<u8>) {
     let mut testbed = create_clean_testbed(1, 1, 1);
-    testbed.add_connectors(1).unwrap();
+    if connector_count > 0 {
+        testbed.add_connectors(connector_count).unwrap();
+    }
+    (testbed.gateways[0].merge_config(toml::toml! { drain_timeout_s = 7 })).unwrap();
     testbed.start().unwrap();
     let mut connection = testbed.connect(0, Service::Records).unwrap();
-    connection
-        .client
-        .write_all(&generate_bytes(2_400_000))
-        .unwrap();
+    let message = generate_bytes(2_400_000);
+    connection.client.write_all(&message).unwrap();
     drop(connection.client);
-    testbed.connectors[0].send_signal(Signal::TERM).unwrap();
-    connection.server.read_to_end(&mut Vec::new()).unwrap();
+    let node = (testbed.connectors.pop()).unwrap_or_else(|| testbed.gateways.remove(0));
+    node.send_signal(Signal::TERM).unwrap();
+    (testbed, node, connection.server, message)
+}
+
+fn check_long_message(connector_count: usize, services: &[Service]) {
+    let (testbed, mut node, mut server, expected) = stop_during_long_message(connector_count);
+    let reader = std::thread::spawn(move || {
+        let mut message = Vec::new();
+        server.read_to_end(&mut message).map(|_| message)
+    });
+    wait_until("the longer drain", || {
+        reader.is_finished() || node.read_log().contains("waiting for the messages")
+    });
+    assert!(
+        !reader.is_finished(),
+        "the message has ended with the drain"
+    );
+    for service in services {
+        let connection = testbed.connect(0, *service).unwrap();
+        assert_delivery(&connection.client, &connection.server);
+    }
+    assert!(reader.join().unwrap().unwrap() == expected);
+    assert_successful_exit(&mut node);
+    wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
+    let status = get_status(&testbed.agents[0]);
+    assert_eq!(status["forwards"][1]["dropped_message_count"], 0);
+}
+
+#[test]
+fn a_stopping_connector_completes_a_long_message_and_serves_new_clients() {
+    check_long_message(1, &[Service::Monitor, Service::Records]);
+}
+
+#[test]
+fn a_draining_gateway_completes_a_long_message_and_serves_new_feeds() {
+    check_long_message(0, &[Service::Monitor]);
+}
+
+#[test]
+fn a_stop_ends_although_a_message_has_stalled() {
+    let (mut testbed, mut node, mut server, _) = stop_during_long_message(1);
+    std::thread::spawn(move || server.read_to_end(&mut Vec::new()));
+    wait_until("the longer drain", || {
+        node.read_log().contains("waiting for the messages")
+    });
+    set_outages(&mut testbed, &[0], &Direction::BOTH);
+    sleep(Duration::from_secs(15));
+    assert_successful_exit(&mut node);
 }
 
 #[test]

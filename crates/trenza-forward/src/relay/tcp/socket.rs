@@ -422,6 +422,17 @@ impl ProgramSocket {
         }
     }
 
+    /// While the program's kernel has a part of the stream and can get the rest, a number that grows with that part.
+    pub fn measure_partial_input(&self) -> Option<u64> {
+        if !self.has_stream_bytes.load(Relaxed)
+            || self.has_whole_input()
+            || self.inspect(|each| each.inbound.is_reset())
+        {
+            return None;
+        }
+        (self.stream.get_charged_bytes()).or_else(|| Some(self.read_info()?.tcpi_bytes_acked))
+    }
+
     /// Whether the program's kernel lacks bytes that the stream has delivered.
     pub fn has_undelivered_input(&self) -> bool {
         self.inspect(|each| !each.unwritten_bytes.is_empty())

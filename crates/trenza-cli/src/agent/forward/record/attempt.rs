@@ -3,19 +3,21 @@
 use std::convert::Infallible;
 use std::future::pending;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::FutureExt;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
-use trenza::resumable::{Rejection, Reopener, Session, SessionError, StreamError, StreamKind};
+use trenza::resumable::{
+    Rejection, Reopener, ResumableId, Session, SessionError, StreamError, StreamKind,
+};
 use trenza::{ConnectionError, PauseGuard};
 use trenza_forward::relay::stream::{ByteReceiver, ByteSender};
 use trenza_forward::relay::tcp::{ClientState, relay};
-use trenza_wire::protocol::{OrderTicket, Request};
+use trenza_wire::protocol::{InstanceId, OrderTicket, Request};
 
 use super::receipt::ReceiptSender;
 use super::sender::{MAX_COPY_CHARGE, RecordSender};
@@ -179,13 +181,24 @@ impl Record<'_> {
             let has_receipt = self.socket.is_delivered() && watch.instance.gives_receipts();
             self.has_receipt.store(has_receipt, Relaxed);
         };
+        let target = Mutex::new((watch.instance, sender.id()));
+        let create_mark = |is_message| {
+            let (config, (instance, stream)) = (&self.forward.config, *target.lock().unwrap());
+            Request::Mark {
+                service: config.service.clone(),
+                class: config.class,
+                instance,
+                stream,
+                is_message,
+            }
+        };
         let error = tokio::select! {
             biased;
             result = self.relay_socket(&mut sender, &mut receiver, &silence) => match result {
                 Ok(()) => return Ok(()),
                 Err(error) => error,
             },
-            Err(error) = self.follow_sessions(&reopener, &mut watch) => {
+            Err(error) = self.follow_sessions(&reopener, &mut watch, &target) => {
                 sender.reset(0);
                 let exposure = Exposure::Unseen;
                 return Err(Failure { error, exposure });
@@ -197,6 +210,7 @@ impl Record<'_> {
                 record_receipt(&watch);
                 return Err(Failure { error, exposure });
             }
+            never = self.maintain_mark(None, create_mark) => match never {},
         };
         sender.reset(0);
         record_receipt(&watch);
@@ -214,6 +228,7 @@ impl Record<'_> {
         &self,
         reopener: &Reopener,
         watch: &mut Arc<InstanceWatch>,
+        target: &Mutex<(InstanceId, ResumableId)>,
     ) -> Result<Infallible> {
         let forward = self.forward;
         loop {
@@ -228,6 +243,7 @@ impl Record<'_> {
             let session = session.context("the service is no longer behind a connector")?;
             let (instance, prefix) = forward.encode_attach_prefix(&session, None)?;
             let id = reopener.reopen_stream(&session, prefix.into());
+            *target.lock().unwrap() = (instance, id);
             *watch = forward.failover.watch_instance(instance, Some(id.session));
         }
     }
@@ -267,11 +283,19 @@ impl Record<'_> {
         })?;
         stream.assign_credit(&config.service);
         self.feed_flow.record_stream(Some(&lease.connection));
-        let silence = Notify::new();
+        let (silence, id) = (Notify::new(), stream.send.id().0);
+        let create_mark = |is_message| Request::DirectMark {
+            stream: id,
+            is_message,
+        };
         let mut sender =
             ReceiptSender::new(&mut stream.send, &lease.connection, self, ticket.is_some());
-        let relay = self.relay_socket(&mut sender, &mut stream.receive, &silence);
-        let Err(error) = relay.await else {
+        let result = tokio::select! {
+            biased;
+            result = self.relay_socket(&mut sender, &mut stream.receive, &silence) => result,
+            never = self.maintain_mark(Some(lease), create_mark) => match never {},
+        };
+        let Err(error) = result else {
             return Ok(());
         };
         stream.abort(0);
@@ -291,7 +315,7 @@ impl Record<'_> {
         if matches!(failure.exposure, Exposure::PossiblySeen)
             && !lease.connection.close_reason().is_none_or(lacks_proof)
         {
-            failure.exposure = Exposure::Direct(search, stream.send.id().0);
+            failure.exposure = Exposure::Direct(search, id);
         }
         Err(failure)
     }

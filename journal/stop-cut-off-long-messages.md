@@ -1,0 +1,40 @@
+# A planned stop cut off long messages that had begun
+
+**Found by** an independent check of the connection's record, by a model. [Beginning fewer messages](messages-begun-late-in-a-drain.md) had reduced the loss.
+
+**How it showed.** A closed client's message of 2.4 MB needed 20 s of its link. Its connector got SIGTERM, and reset it after 5 s. A direct service's gateway did the same after `drain_timeout_s`.
+
+**Cause.** A node cannot tell a message from an endless stream, so its drain had a fixed length. Only the agent knows that the client has closed.
+
+| Option | Result |
+| --- | --- |
+| The node holds a message until it is whole | Not built. A stream opens before its client has written or closed, so the service has a part by the time that anybody knows |
+| Wait for every stream that makes progress | Not built. One status flow would make each stop take the whole limit |
+| Send it again after the restart | Not built. The service would get its first bytes twice |
+| **The agent marks a message that is incomplete after 1 s, and a stopping node waits for marked ones** | Chosen. A stop without such a message is unchanged |
+| Send the mark only once the node drains | Not built. A short outage at that time would lose the message |
+| A connector keeps refusing new connections while it waits | Not built. With one connector, a slow message would keep every feed from reconnecting |
+| **It serves them, and announces no available service** | Chosen. Gateways then prefer any other connector. After 2 minutes it takes only `realtime` ones, and it ends with another ordinary drain |
+
+A node waits until 4 minutes after the signal, so that the messages that agents hold meanwhile do not expire. A message that has made no progress for 20 s no longer counts, since its vehicle may be off.
+`EXTEND_TIMEOUT_USEC` tells systemd, so no unit has changed.
+
+One run each, at 1 Mbit/s with 1% loss. Each vehicle also had a feed, and sent a request and a short message every second:
+
+| Long messages and nodes | Stop | Lost | Longest wait of a request |
+| --- | --- | --- | --- |
+| 3 vehicles with 3 MB, one connector | 31 s | 0 | 5.5 s |
+| The same with two connectors | 30 s | 0 | 0.3 s |
+| The same with two gateways of a direct service, and a drain of 8 s | 28 s | 0 | 0.2 s |
+| 2 vehicles, and the only such gateway | 27 s | 0 | 26 of 80 were reset after 15 s |
+| 4 of 1 MB at an RTT of 650 ms, one connector | 48 s | 0 | 7.1 s |
+| 3 MB from the LAN, or with a restart of both gateways during the stop | 31 s | 0 | 5.2 s |
+| 2 MB, and an outage of 10 s during the stop | 32 s | 0 | 10.5 s |
+| 2 MB, with an agent, a gateway or a connector of release 0.5 | 5 s | 1, counted | 5.7 s |
+
+**Cost.** One short stream for each message of over 4 KiB that takes over 1 s, and another each minute. A stop can take 4 minutes. Until then, the only gateway of a direct service takes only feeds, as during its drain.
+A client on the LAN that sends as fast as it can delays a stop until it has sent 16 MiB. A container runtime kills the process at its own timeout, which acts as a crash.
+
+**What remains.** A message that needs over 4 minutes, or stalls for 20 s, is cut off and counted. So is one whose client closes in the last seconds of a drain, before its mark can arrive. A stop needs a limit.
+
+**Tests.** `a_stopping_connector_completes_a_long_message_and_serves_new_clients`, `a_draining_gateway_completes_a_long_message_and_serves_new_feeds`, `a_stop_ends_although_a_message_has_stalled`.
