@@ -62,6 +62,7 @@ impl MessageQueue {
             accept_time,
             change,
             route: AtomicU64::default(),
+            is_closed: AtomicBool::new(false),
         }
     }
 
@@ -102,6 +103,7 @@ pub(super) struct QueueEntry {
     change: Arc<Notify>,
     /// That of its latest turn.
     route: AtomicU64,
+    is_closed: AtomicBool,
 }
 
 impl QueueEntry {
@@ -162,6 +164,17 @@ impl QueueEntry {
         self.queue.update(|each| each.set_open(self.index, is_open));
     }
 
+    pub fn set_closed(&self) {
+        self.is_closed.store(true, Relaxed);
+        self.queue.update(|each| each.set_closed(self.index));
+    }
+
+    fn restore_closed_state(&self) {
+        if self.is_closed.load(Relaxed) {
+            self.set_closed();
+        }
+    }
+
     pub fn set_length(&self, length: u64) -> bool {
         self.queue
             .update(|each| each.set_length(self.index, length))
@@ -170,6 +183,7 @@ impl QueueEntry {
     pub fn handle_refusal(&self) {
         let (now, waker) = (Instant::now(), Arc::clone(&self.change));
         (self.queue).update(|each| each.handle_refusal(now, self.index, self.accept_time, waker));
+        self.restore_closed_state();
     }
 
     pub fn handle_delivery(&self) {
@@ -218,6 +232,7 @@ impl QueueEntry {
     pub fn rejoin_queue(&self) {
         let waker = Arc::clone(&self.change);
         (self.queue).update(|each| each.insert_waiter(self.index, self.accept_time, waker));
+        self.restore_closed_state();
     }
 }
 

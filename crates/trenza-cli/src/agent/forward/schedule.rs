@@ -2,11 +2,12 @@
 //!
 //! Invariant: messages open in the order of their accepts, and only while those in transit to the same node fit
 //! into [`WINDOW_LENGTH`]. While the service refuses, only the oldest is sent. An open client waits for no
-//! message, only for earlier open clients.
+//! message, only for earlier open clients. Connections that may be endless streams cannot keep a message
+//! waiting, because one that is known to be closed then has a window of its own.
 
 mod link_window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -32,6 +33,9 @@ pub const MAX_PROGRESS_GAP: Duration = Duration::from_secs(20);
 /// Behind a backlog, a new connection has this long to turn out to be an open client, which gets no ticket.
 const CLASSIFICATION_DELAY: Duration = Duration::from_millis(100);
 
+/// After this time in transit, a connection whose client is not known to have closed delays no message.
+pub const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// `W` wakes the task of a connection.
 pub struct Schedule<W> {
     next_index: u64,
@@ -39,6 +43,8 @@ pub struct Schedule<W> {
     messages: BTreeMap<u64, Waiter<W>>,
     open_clients: BTreeMap<u64, Waiter<W>>,
     in_transit: BTreeMap<u64, Transit>,
+    /// The members of `messages` and `in_transit` whose clients are known to have closed.
+    closed_indexes: BTreeSet<u64>,
     /// Identifies the node that gets new streams. Those that another one holds delay no message.
     route: u64,
     /// The charges of the members of `in_transit` on `route`, and the number of them that belong to a backlog.
@@ -63,6 +69,7 @@ struct Waiter<W> {
 
 struct Transit {
     route: u64,
+    start_time: Instant,
     length: u64,
     is_backlog: bool,
     /// What the link has to carry. `length` is what the message takes in memory.
@@ -102,6 +109,7 @@ impl<W> Default for Schedule<W> {
             messages: BTreeMap::new(),
             open_clients: BTreeMap::new(),
             in_transit: BTreeMap::new(),
+            closed_indexes: BTreeSet::new(),
             route: 0,
             charged_length: 0,
             backlog_count: 0,
@@ -168,6 +176,13 @@ impl<W> Schedule<W> {
         target.extend(source.remove_entry(&index));
         if is_open {
             self.abandon_transit(index);
+        }
+    }
+
+    /// Call it again after each return of the connection `index` to the queue.
+    pub fn set_closed(&mut self, index: u64) {
+        if self.messages.contains_key(&index) || self.in_transit.contains_key(&index) {
+            self.closed_indexes.insert(index);
         }
     }
 
@@ -254,8 +269,11 @@ impl<W> Schedule<W> {
         length: u64,
         rate: u64,
     ) -> bool {
-        let others = self.in_transit.values().filter(|each| each.route == route);
-        let others = others.map(|each| each.progress);
+        let others = self.in_transit.iter().filter(|(index, each)| {
+            each.route == route
+                && (self.closed_indexes.contains(index) || now < each.start_time + CLOSE_TIMEOUT)
+        });
+        let others = others.map(|(_, each)| each.progress);
         self.open_clients.contains_key(&index)
             || self.link_window.has_room(now, rate, length, others)
     }
@@ -285,7 +303,35 @@ impl<W> Schedule<W> {
     /// The only connections whose [`get_turn_time`](Self::get_turn_time) can have a value.
     pub fn list_first_wakers(&self) -> impl Iterator<Item = &W> {
         let lists = [&self.messages, &self.open_clients].into_iter();
-        lists.filter_map(|list| Some(&list.values().next()?.waker))
+        let waiters = lists.filter_map(|list| list.values().next());
+        let closed_waiter = self.find_blocked_message().map(|(_, waiter)| waiter);
+        waiters.chain(closed_waiter).map(|each| &each.waker)
+    }
+
+    /// The oldest waiting connection whose client has closed, if the window is full.
+    fn find_blocked_message(&self) -> Option<(u64, &Waiter<W>)> {
+        if self.charged_length < WINDOW_LENGTH {
+            return None;
+        }
+        let mut indexes = self.closed_indexes.iter();
+        indexes.find_map(|index| Some((*index, self.messages.get(index)?)))
+    }
+
+    /// From when possibly endless streams hold half of the window, and the other charges leave room in one.
+    fn find_passing_time(&self) -> Option<Instant> {
+        let (mut stream_length, mut latest_start) = (0, None);
+        for (index, transit) in &self.in_transit {
+            if transit.route == self.route && !self.closed_indexes.contains(index) {
+                stream_length += transit.length;
+                latest_start = latest_start.max(Some(transit.start_time));
+                if stream_length >= WINDOW_LENGTH / 2
+                    && self.charged_length - stream_length < WINDOW_LENGTH
+                {
+                    return Some(latest_start? + CLOSE_TIMEOUT);
+                }
+            }
+        }
+        None
     }
 
     /// From when the connection `index` may open its stream, unless the schedule changes.
@@ -296,10 +342,18 @@ impl<W> Schedule<W> {
             return Some(waiter.accept_time);
         }
         let (&first, waiter) = self.messages.first_key_value()?;
+        let (first, waiter) = self.find_blocked_message().unwrap_or((first, waiter));
+        if first != index {
+            return None;
+        }
+        let room_time = match self.charged_length < WINDOW_LENGTH {
+            true => waiter.accept_time,
+            false if self.closed_indexes.contains(&index) => self.find_passing_time()?,
+            false => return None,
+        };
         let delay = CLASSIFICATION_DELAY * u32::from(self.backlog_count > 0);
         let retry_time = self.retry.as_ref().map(Retry::get_turn_time);
-        (first == index && self.charged_length < WINDOW_LENGTH)
-            .then(|| retry_time.max(Some(waiter.accept_time + delay)))?
+        retry_time.max(Some(room_time.max(waiter.accept_time + delay)))
     }
 
     /// Takes the turn of `index` on `route`, if that is due. `length` is what the client has sent so far.
@@ -332,6 +386,7 @@ impl<W> Schedule<W> {
         self.backlog_count += usize::from(is_backlog);
         let transit = Transit {
             route,
+            start_time: now,
             length: 0,
             is_backlog,
             progress: Progress::new(now, length),
@@ -365,6 +420,7 @@ impl<W> Schedule<W> {
     }
 
     fn end_transit(&mut self, index: u64) {
+        self.closed_indexes.remove(&index);
         if let Some(transit) = self.in_transit.remove(&index)
             && transit.route == self.route
         {

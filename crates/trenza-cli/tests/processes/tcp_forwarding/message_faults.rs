@@ -432,26 +432,56 @@ fn feeds_with_full_sockets_begin_together_after_an_outage() {
 }
 
 /// No client closes, and the link needs minutes for what the agent may read ahead of them.
+fn start_endless_streams(device: &Namespace, client_count: usize, has_connector: bool) -> Testbed {
+    let mut testbed = create_clean_testbed(1, 1, 1);
+    if has_connector {
+        testbed.add_connectors(1).unwrap();
+    }
+    let listen = SocketAddr::from((LAN_IP, 30000));
+    edit_tables(&mut testbed.agents[0], "forwards", |forwards| {
+        forwards.retain(|forward| forward["service"].as_str() == Some("records"));
+        forwards[0]["tcp_listen"] = listen.to_string().into();
+    });
+    testbed.start().unwrap();
+    wait_for_status(&testbed.agents[0], "/forwards/0/state", "connected");
+    for _ in 0..client_count {
+        let mut client = device.enter(|| connect(listen));
+        client.set_write_timeout(None).unwrap();
+        spawn(move || std::io::copy(&mut std::io::repeat(0), &mut client));
+    }
+    testbed
+}
+
+#[test]
+#[ignore = "needs root"]
+fn streams_from_the_lan_that_fill_the_window_delay_no_message() {
+    for has_connector in [false, true] {
+        run_with_lan(|device| {
+            let testbed = start_endless_streams(device, 70, has_connector);
+            (connect((LAN_IP, 30000).into()).write_all(b"message")).unwrap();
+            let mut servers = Vec::new();
+            loop {
+                let (mut server, mut first_byte) = (testbed.accept(Service::Records).unwrap(), [0]);
+                server.read_exact(&mut first_byte).unwrap();
+                if first_byte == *b"m" {
+                    return assert_eq!(std::io::read_to_string(server).unwrap(), "essage");
+                }
+                servers.push(server);
+            }
+        });
+    }
+}
+
 #[test]
 #[ignore = "needs root"]
 fn endless_streams_from_the_lan_delay_neither_each_other_nor_a_message() {
     const CLIENT_COUNT: usize = 5;
     run_with_lan(|device| {
-        let mut testbed = create_clean_testbed(1, 1, 1);
-        let listen = SocketAddr::from((LAN_IP, 30000));
-        edit_tables(&mut testbed.agents[0], "forwards", |forwards| {
-            forwards.retain(|forward| forward["service"].as_str() == Some("records"));
-            forwards[0]["tcp_listen"] = listen.to_string().into();
-        });
-        testbed.start().unwrap();
-        wait_for_status(&testbed.agents[0], "/forwards/0/state", "connected");
-        for _ in 0..CLIENT_COUNT {
-            let mut client = device.enter(|| connect(listen));
-            client.set_write_timeout(None).unwrap();
-            spawn(move || std::io::copy(&mut std::io::repeat(0), &mut client));
-        }
+        let testbed = start_endless_streams(device, CLIENT_COUNT, false);
         let _servers = [(); CLIENT_COUNT].map(|()| testbed.accept(Service::Records).unwrap());
-        connect(listen).write_all(b"message").unwrap();
+        connect((LAN_IP, 30000).into())
+            .write_all(b"message")
+            .unwrap();
         let message = std::io::read_to_string(testbed.accept(Service::Records).unwrap());
         assert_eq!(message.unwrap(), "message");
     });

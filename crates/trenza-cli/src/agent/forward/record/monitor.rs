@@ -95,6 +95,9 @@ impl Record<'_> {
         let length = self.socket.count_received_bytes();
         self.update_deadline(|each| each.handle_input(Instant::now(), length));
         self.entry.set_open(state.permits_reset());
+        if state == ClientState::Closed {
+            self.entry.set_closed();
+        }
         self.set_held(state != ClientState::Open && !self.socket.is_delivered());
         messages.follow_backlog();
         state

@@ -10,6 +10,7 @@ use trenza_forward::relay::stream::ByteSender;
 use trenza_forward::relay::tcp::MAX_MESSAGE_LENGTH;
 
 use super::Record;
+use crate::agent::forward::schedule::CLOSE_TIMEOUT;
 
 /// The most that a message is charged while it has a copy, and afterwards, when only its stream has bytes.
 pub const MAX_COPY_CHARGE: u64 = 512 << 10;
@@ -19,8 +20,6 @@ const MAX_STREAM_CHARGE: u64 = 64 << 10;
 const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The interval while none arrives.
 const MAX_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
-/// After this time in transit, a connection whose client is not known to have closed delays no message.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct RecordSender<'a, S> {
     sender: S,

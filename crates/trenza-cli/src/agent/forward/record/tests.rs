@@ -10,7 +10,7 @@ use trenza_wire::protocol::OrderTicket;
 
 use super::deadline::{Deadline, MESSAGE_TIMEOUT};
 use super::sender::MAX_COPY_CHARGE;
-use crate::agent::forward::schedule::{STREAM_OVERHEAD, Schedule, WINDOW_LENGTH};
+use crate::agent::forward::schedule::{CLOSE_TIMEOUT, STREAM_OVERHEAD, Schedule, WINDOW_LENGTH};
 
 const STEP: Duration = Duration::from_millis(50);
 const MAX_RTT_STEP_COUNT: u32 = 14;
@@ -244,6 +244,46 @@ fn a_backlog_that_is_being_delivered_does_not_expire() {
         assert!(schedule.take_turn(now, index, 0, MAX_COPY_CHARGE).is_some());
         now += Duration::from_secs(15);
         schedule.handle_delivery(now, index);
+    }
+}
+
+/// Endless streams and messages arrive in a random order, and each message takes one step.
+#[test]
+fn messages_pass_endless_streams_in_order_and_within_two_windows() {
+    for seed in 0..100 {
+        let (mut random, mut now) = (StdRng::seed_from_u64(seed), Instant::now());
+        let (mut schedule, mut waiting) = (Schedule::default(), Vec::new());
+        for _ in 0..200 {
+            let (index, is_closed) = (schedule.add_connection(now, ()), random.random());
+            if is_closed {
+                schedule.set_closed(index);
+            }
+            waiting.push((index, is_closed, random.random_range(0..MAX_COPY_CHARGE)));
+        }
+        let (start, mut stream_length, mut previous_index) = (now, 0, 0);
+        while waiting.iter().any(|(_, is_closed, _)| *is_closed) {
+            let (mut in_transit, mut message_length) = (Vec::new(), 0);
+            waiting.retain(|&(index, is_closed, length)| {
+                if schedule.take_turn(now, index, 0, length).is_none() {
+                    return true;
+                }
+                if is_closed {
+                    assert!(std::mem::replace(&mut previous_index, index) < index);
+                    assert!(message_length < WINDOW_LENGTH, "seed {seed}");
+                    let is_passing = stream_length + message_length >= WINDOW_LENGTH;
+                    assert!(!is_passing || now >= start + CLOSE_TIMEOUT, "seed {seed}");
+                    message_length += STREAM_OVERHEAD + length;
+                    in_transit.push(index);
+                } else {
+                    assert!(stream_length < WINDOW_LENGTH, "seed {seed}");
+                    stream_length += STREAM_OVERHEAD + length;
+                }
+                false
+            });
+            now += STEP;
+            (in_transit.into_iter()).for_each(|index| schedule.handle_delivery(now, index));
+            assert!(now < start + 3 * CLOSE_TIMEOUT, "seed {seed}");
+        }
     }
 }
 
