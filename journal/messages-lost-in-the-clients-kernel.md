@@ -18,6 +18,9 @@
 
 **A buffer that cannot hold the message.** The buffer gets at most half of the maximum of `net.ipv4.tcp_rmem`. With 6 MiB there, an independent check, by a model, lost 8 of 60 messages of 3.9 MB that waited for a slow link:
 the buffer had grown to its limit at once, and the rest died 255 s later. It now grows by 256 KiB after each 100 s without data, and each step restarts the client's timer. So such a message lasts about 20 minutes, and most
-take less kernel memory. Beyond that, only a larger `tcp_rmem` helps. Reading the excess would have taken 36 MB in that check, and 24 MiB are allowed.
+take less kernel memory. Reading the excess would have taken 36 MB in that check, and 24 MiB are allowed.
 
-**Tests.** `messages_that_wait_only_for_a_slow_service_do_not_expire`, `messages_that_exceed_the_largest_receive_buffer_outlast_a_long_wait`.
+**`SO_RCVBUF` beyond that limit.** The first table dismissed it for the kernel's default, but the package and the manual set `net.core.rmem_max` to 8 MiB, which allows a buffer of 16 MiB.
+A step that the low-water mark cannot make now uses it, if a spare socket shows that the result is larger. With a `tcp_rmem` of 128 KiB and a wait of 450 s, four messages of 2.2 MB then arrived whole, and did not before.
+
+**Tests.** `messages_that_wait_only_for_a_slow_service_do_not_expire`, `messages_that_exceed_the_largest_receive_buffer_outlast_a_long_wait`, `messages_outlast_a_long_wait_although_tcp_rmem_permits_no_growth`.

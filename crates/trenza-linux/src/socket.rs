@@ -4,7 +4,7 @@ use std::io;
 use std::net::UdpSocket;
 use std::os::fd::AsRawFd;
 
-use socket2::Socket;
+use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
@@ -45,8 +45,8 @@ pub fn register_socket(
     Ok(unsafe { AsyncFd::register_with_interest(socket, interest) }?)
 }
 
-/// Lets a TCP socket hold `length` unread bytes, up to half of the maximum of `net.ipv4.tcp_rmem`, and tells its peer.
-/// `SO_RCVBUF` would be limited to `net.core.rmem_max`, whose default is far lower.
+/// Lets a TCP socket hold `length` unread bytes, and tells its peer. The limit is half of the maximum of
+/// `net.ipv4.tcp_rmem`, or about twice `net.core.rmem_max` if that is more.
 pub fn grow_receive_buffer(socket: &Socket, length: libc::c_int) -> io::Result<()> {
     // Linux grows the buffer to hold the low-water mark, and never shrinks it (`tcp_set_rcvlowat`).
     for value in [length, 1] {
@@ -55,6 +55,14 @@ pub fn grow_receive_buffer(socket: &Socket, length: libc::c_int) -> io::Result<(
         // SAFETY: `pointer` is valid for `size` bytes.
         if unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, pointer, size) } != 0 {
             return Err(io::Error::last_os_error());
+        }
+    }
+    if socket.recv_buffer_size()? < length as usize {
+        // `SO_RCVBUF` also shrinks a buffer to its limit, which another socket shows first.
+        let probe = Socket::new(Domain::UNIX, Type::DGRAM, None)?;
+        probe.set_recv_buffer_size(length as usize)?;
+        if probe.recv_buffer_size()? > socket.recv_buffer_size()? {
+            socket.set_recv_buffer_size(length as usize)?;
         }
     }
     // Any read sends the window update that is due (`tcp_cleanup_rbuf`).

@@ -337,9 +337,20 @@ fn messages_that_wait_only_for_a_slow_service_do_not_expire() {
 #[test]
 #[ignore = "needs root, and takes 460 s"]
 fn messages_that_exceed_the_largest_receive_buffer_outlast_a_long_wait() {
+    check_long_wait(3 << 20);
+}
+
+/// It needs a `net.core.rmem_max` of 2 MiB.
+#[test]
+#[ignore = "needs root, and takes 460 s"]
+fn messages_outlast_a_long_wait_although_tcp_rmem_permits_no_growth() {
+    check_long_wait(128 << 10);
+}
+
+fn check_long_wait(max_buffer_length: usize) {
     const MESSAGE_COUNT: usize = 4;
-    let script = "echo 4096 131072 3145728 > /proc/sys/net/ipv4/tcp_rmem";
-    run_in_namespace(script, || {
+    let script = format!("echo 4096 131072 {max_buffer_length} > /proc/sys/net/ipv4/tcp_rmem");
+    run_in_namespace(&script, || {
         let testbed = start_testbed_with_links(&[(0.0, false)], true);
         let set_rate = |rate| {
             let config = LinkConfig::new(rate, 20_000_000, Duration::from_millis(40));
