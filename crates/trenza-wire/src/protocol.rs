@@ -41,6 +41,9 @@ pub const EXPIRY_CODE: u64 = 5;
 /// Unlike after an abort, the receiver first delivers that program's bytes, which have all arrived.
 pub const SENDER_CLOSED_CODE: u64 = 8;
 
+/// Ends a stream whose service has aborted when its kernel had all of the client's bytes. It is a receipt.
+pub const ABORT_AFTER_DELIVERY_CODE: u64 = 14;
+
 /// The reason with which an agent that shuts down closes its connections.
 pub const AGENT_STOP_REASON: &str = "the agent is stopping";
 

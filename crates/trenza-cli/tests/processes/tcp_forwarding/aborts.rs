@@ -65,6 +65,58 @@ fn a_half_closed_request_that_is_aborted_during_an_outage_is_not_delivered() {
 }
 
 #[test]
+fn a_message_whose_service_reads_it_and_aborts_is_not_counted() {
+    for has_connector in [false, true] {
+        let testbed = start_testbed(has_connector);
+        for (count, length) in (1..).zip([10, 3000].repeat(5)) {
+            let message = generate_bytes(length);
+            (testbed
+                .dial(0, Service::Records)
+                .unwrap()
+                .write_all(&message))
+            .unwrap();
+            let server = testbed.accept(Service::Records).unwrap();
+            assert!(read_to_end(&server) == message);
+            abort_socket(server);
+            wait_for_status(&testbed.agents[0], "/forwards/1/failed_count", count);
+        }
+        let count_drops =
+            || get_status(&testbed.agents[0])["forwards"][1]["dropped_message_count"].clone();
+        assert_eq!(count_drops(), 0, "has_connector {has_connector}");
+        let mut truncated = testbed.connect(0, Service::Records).unwrap();
+        SockRef::from(&truncated.server)
+            .set_recv_buffer_size(1)
+            .unwrap();
+        truncated
+            .client
+            .write_all(&generate_bytes(1_000_000))
+            .unwrap();
+        drop(truncated.client);
+        abort_socket(truncated.server);
+        wait_until("the count of a truncated message", || count_drops() == 1);
+    }
+}
+
+/// An open bug: the gateway's kernel ignores the ACK in a reset (`journal/delivered-message-counted-after-an-abort.md`).
+#[test]
+#[should_panic(expected = "a delivered message was counted")]
+fn known_issue_a_message_is_not_counted_if_the_abort_precedes_a_delayed_ack() {
+    let testbed = start_testbed(false);
+    for count in 1..=20 {
+        let mut connection = testbed.connect(0, Service::Records).unwrap();
+        assert_delivery(&connection.client, &connection.server);
+        (SockRef::from(&connection.server).set_tcp_quickack(false)).unwrap();
+        connection.client.write_all(b"end").unwrap();
+        drop(connection.client);
+        assert_eq!(read_to_end(&connection.server), b"end");
+        abort_socket(connection.server);
+        wait_for_status(&testbed.agents[0], "/forwards/1/failed_count", count);
+    }
+    let count = &get_status(&testbed.agents[0])["forwards"][1]["dropped_message_count"];
+    assert_eq!(count, 0, "a delivered message was counted");
+}
+
+#[test]
 fn connections_that_are_aborted_during_an_outage_do_not_reach_the_service() {
     for has_connector in [false, true] {
         let mut testbed = start_testbed(has_connector);

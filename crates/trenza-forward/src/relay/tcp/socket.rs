@@ -37,6 +37,9 @@ const DEFAULT_SEGMENT_LENGTH: usize = 536;
 /// and precedes the earliest keepalive probe, which comes after 1 s.
 const STALL_DELAY: Duration = Duration::from_millis(750);
 
+/// A service's socket takes this many bytes at once, so its answer shows that it has them.
+pub const MAX_UNCONFIRMED_LENGTH: u64 = 4 << 10;
+
 /// The connection to a client or a service. Only one task may wait for it.
 pub struct ProgramSocket {
     /// Only the relay may read, write or take its error.
@@ -456,8 +459,11 @@ impl ProgramSocket {
             true => self.is_delivered(),
             false => is_stream_empty && self.count_unread_bytes() == 0 && !self.has_pending_input(),
         };
-        // A relay may confirm a request before it has a connection to the service.
-        let is_delivered = has_left && (has_input || !is_client || error.is::<io::Error>());
+        // Without a receipt, a relay may have confirmed bytes that it has not given to the service.
+        let is_answered = has_input
+            && (client_state != ClientState::Closed
+                || self.count_received_bytes() <= MAX_UNCONFIRMED_LENGTH);
+        let is_delivered = has_left && (is_answered || !is_client || error.is::<io::Error>());
         let may_have_closed = may_have_fin || (is_reset && has_input);
         Some(self.count_received_bytes())
             .filter(|length| *length > 0 && may_have_closed && !is_delivered)
@@ -632,5 +638,33 @@ impl ClientTable {
             previous.update(|each| each.outbound.handle_port_reuse());
         }
         socket
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// A node of release 0.5 confirms what is still in its buffers, and a service may greet before it reads.
+    #[tokio::test]
+    async fn an_answer_without_a_receipt_proves_only_a_short_message_delivered() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for (length, expected) in [(4000, None), (5000, Some(5000))] {
+            let mut client = (TcpStream::connect(listener.local_addr().unwrap()).await).unwrap();
+            let (mut stream, address) = listener.accept().await.unwrap();
+            stream.write_all(b"+").await.unwrap();
+            client.read_u8().await.unwrap();
+            client.write_all(&vec![0; length]).await.unwrap();
+            drop(client);
+            let socket = ClientTable::default().add_socket(stream, address, &Arc::default());
+            socket.wait_for_end().await;
+            assert_eq!(socket.probe_client(None).await, ClientState::Closed);
+            socket.update(|each| each.outbound.handle_delivery());
+            let error = anyhow::anyhow!("the node has ended");
+            assert_eq!(socket.measure_dropped_message(&error), expected);
+        }
     }
 }

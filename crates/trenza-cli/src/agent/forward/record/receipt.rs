@@ -10,12 +10,11 @@ use anyhow::Result;
 use tokio::time::timeout;
 use trenza::{Connection, SendStream};
 use trenza_forward::relay::stream::ByteSender;
+use trenza_forward::relay::tcp::MAX_UNCONFIRMED_LENGTH;
 use trenza_wire::protocol::{Refusal, Request};
 
 use super::Record;
 
-/// A service's socket takes this many bytes at once, so its answer shows that it has them.
-const MAX_UNCONFIRMED_LENGTH: u64 = 4 << 10;
 /// Most services answer or close this soon after the acknowledgment, which saves the request.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(100);
 
