@@ -116,6 +116,8 @@ impl SendStream {
     }
 
     /// Waits until the peer's transport has every byte below `offset`.
+    ///
+    /// A peer that [stops](crate::RecvStream::stop) the stream discards those that it has not read, also if they arrive later.
     pub async fn acknowledged(&self, offset: u64) -> Result<(), WriteError> {
         let attempt = |connection: &mut ConnectionRef, entry: &mut Entry| {
             if self.refresh_acknowledged_offset(connection, entry) >= offset {
