@@ -30,6 +30,7 @@ One run each, at 1 Mbit/s with 1% loss. Each vehicle also had a feed, and sent a
 | 4 of 1 MB at an RTT of 650 ms, one connector | 48 s | 0 | 7.1 s |
 | 3 MB from the LAN, or with a restart of both gateways during the stop | 31 s | 0 | 5.2 s |
 | 2 MB, and an outage of 10 s during the stop | 32 s | 0 | 10.5 s |
+| 4.1 MB at 140 kbit/s, one connector | 245 s | 1, counted | The 119 of the last 2 minutes were reset. Short `realtime` messages arrived |
 | 2 MB, with an agent, a gateway or a connector of release 0.5 | 5 s | 1, counted | 5.7 s |
 
 **Cost.** One short stream for each message of over 4 KiB that takes over 1 s, and another each minute. A stop can take 4 minutes. Until then, the only gateway of a direct service takes only feeds, as during its drain.
