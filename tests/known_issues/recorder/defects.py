@@ -393,6 +393,11 @@ def delay_first_byte(record: Record) -> None:
     delay_deliveries(record.connections[REQUEST].up.reads, START_TIME, 2)
 
 
+@register_defect("wait past the bound, connector tcp standard, message")
+def delay_message(record: Record) -> None:
+    delay_deliveries(record.connections[MESSAGE].up.reads, START_TIME, 2)
+
+
 @register_defect("wait past the bound, connector udp realtime, open")
 def stall_udp_flow(record: Record) -> None:
     delay_deliveries(record.udp_flows[0].up.arrivals, MIDDLE_TIME, 2)

@@ -1,6 +1,7 @@
 """The rules that compare durations. A host that withholds CPU time breaks them too."""
 
 import bisect
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
@@ -78,7 +79,12 @@ def check_wait(
 
 
 class ConnectionChecker:
-    def __init__(self, timeline: Timeline, connection: Connection) -> None:
+    """`queue_times` are the sorted times at which a service has read from any message of the connection's forward."""
+
+    def __init__(
+        self, timeline: Timeline, connection: Connection, queue_times: list[float]
+    ) -> None:
+        self.queue_times = queue_times
         self.timeline, self.connection, record = timeline, connection, timeline.record
         self.is_tunnel = connection.service.route == Route.TUNNEL
         self.candidates = list_nodes(record, connection.service)
@@ -110,7 +116,19 @@ class ConnectionChecker:
                 outage_s = self.timeline.measure_outage(first_time, interval[1], nodes)
                 if outage_s > interval[1] - first_time - 0.5:
                     nodes = self.candidates
-            yield from check_wait(self.timeline, connection, phase, interval, nodes)
+            # A message waits behind the earlier ones of its forward, so only a pause of all of them counts.
+            first, last = (
+                bisect.bisect_right(self.queue_times, each) for each in interval
+            )
+            times = [start_time, *self.queue_times[first:last], interval[1]]
+            waits = [
+                violation
+                for part in itertools.pairwise(times)
+                for violation in check_wait(
+                    self.timeline, connection, phase, part, nodes
+                )
+            ]
+            yield from sorted(waits, key=lambda each: each.severity)[-1:]
             offset, previous_time = offset + length, read_time
 
     def check_abort(self, stream: Stream, writer: str) -> Iterator[Violation]:
@@ -375,9 +393,24 @@ def check_upload(timeline: Timeline, upload: Upload) -> Iterator[Violation]:
 
 def check_timing(record: Record) -> Iterator[Violation]:
     timelines = [Timeline(record, each) for each in range(len(record.link_rtts_ms))]
+    queue_times = defaultdict[tuple[int, int], list[float]](list)
+    for each in record.connections:
+        if each.is_message:
+            queue_times[each.vehicle, each.service.port] += [
+                read.time for read in each.up.reads
+            ]
+    for times in queue_times.values():
+        times.sort()
+    reported_keys = set()
     for connection in record.connections:
-        checker = ConnectionChecker(timelines[connection.vehicle], connection)
-        yield from checker.check_connection()
+        times = queue_times[connection.vehicle, connection.service.port]
+        checker = ConnectionChecker(timelines[connection.vehicle], connection, times)
+        for violation in checker.check_connection():
+            # All messages of a backlog have the same pause.
+            key = connection.vehicle, connection.service, violation.rule, violation.time
+            if not connection.is_message or key not in reported_keys:
+                reported_keys.add(key)
+                yield violation
     for message in list_lost_messages(record):
         yield from check_lost_message(timelines[message.vehicle], message)
     yield from check_total_counts(timelines)
