@@ -96,6 +96,14 @@ class ConnectionChecker:
             find_exit_time(record, connection),
             *(end.time for end in self.ends.values() if end.outcome != Outcome.CLOSE),
         )
+        # A slow client sees a reset only at its first read, so the reset's time is unknown.
+        client_end = connection.client_end
+        self.has_earlier_reset = (
+            client_end.outcome == Outcome.ERROR
+            and not connection.accepts
+            and abs(client_end.time - connection.down.reader_start_time) < 0.5
+            and connection.down.reader_start_time > 0
+        )
 
     def check_waits(self, stream: Stream) -> Iterator[Violation]:
         connection, offset = self.connection, 0
@@ -213,6 +221,8 @@ class ConnectionChecker:
 
     def check_connection(self) -> Iterator[Violation]:
         connection = self.connection
+        if self.has_earlier_reset:
+            return
         if self.is_tunnel:
             end_time = min(connection.connect_time, self.failure_time)
             interval = connection.start_time, end_time
@@ -250,6 +260,12 @@ def check_lost_message(timeline: Timeline, message: Connection) -> Iterator[Viol
         last_time = max(min(fault.exit_time, end_time), start_time)
         outage_s = timeline.measure_outage(first_time, last_time, fault.targets)
         if fault.exit_time != NEVER and outage_s < last_time - first_time - 1e-9:
+            return
+    # A direct service's gateway that falls silent also ends the messages of which its service has a part.
+    for time, node in message.accepts if message.service.route == Route.DIRECT else []:
+        if timeline.list_faults(
+            [node, f"{node}/vehicles"], time, max(time + 3, end_time)
+        ):
             return
     rule = "message lost without an exit"
     for fault in timeline.list_faults([timeline.agent], start_time, end_time + 2):
