@@ -6,7 +6,7 @@
 
 **Cause.** The queued SYN gives TCP an RTT of 12 s, and a timeout of 30 s. A congestion signal then dropped a request's last segment, and no later one revealed that loss.
 
-**Fix.** A dropped segment is [kept](tunnel-segment-copies.md). It is sent after all if its flow has sent no data for two RTTs and 300 ms since the stream delivered everything. A sender that continues still notices the loss first, and slows down.
+**Fix.** A dropped segment is [kept](tunnel-segment-copies.md). It is sent after all if its sender has not repeated it two RTTs and 300 ms after the stream delivered what preceded it. A sender that continues still notices the loss first, and slows down.
 
 **Cost.** A flow that ends with the dropped segment gets no signal, and needs none.
 

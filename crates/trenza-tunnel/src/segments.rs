@@ -21,7 +21,7 @@ pub(crate) enum SegmentState {
     /// It is in a stream, or waits for one.
     Held,
     Expired,
-    /// It was dropped on entry, which its sender notices only if later segments follow.
+    /// It was dropped on entry, which its sender may leave to its timeout.
     Dropped,
 }
 
@@ -37,7 +37,7 @@ pub(crate) enum Retention {
 struct Segment {
     packet: OwnedPacket,
     state: SegmentState,
-    /// The stream's offset whose confirmation settles it. For a dropped one, that of its flow's latest data.
+    /// The stream's offset whose confirmation settles it. For a dropped one, that of the datagram before it.
     end_offset: u64,
     /// When that confirmation was first seen, if the original did not arrive.
     confirmation_time: Option<Instant>,
@@ -103,11 +103,8 @@ impl Segments {
             }
             old.timestamp = timestamp.map(|[value, _]| value).or(old.timestamp);
             let is_dropped = old.state == SegmentState::Dropped;
-            if is_dropped && count > 0 {
-                (old.end_offset, old.confirmation_time) = (end_offset, None);
-            }
             let is_replaced = match state {
-                SegmentState::Dropped => is_dropped,
+                SegmentState::Dropped => false,
                 _ if old.sequence.1 == 0 && !old.is_reset => true,
                 _ => count > 0 && retention == Retention::Last && !is_dropped || old.is_reset,
             };
@@ -152,7 +149,7 @@ impl Segments {
     }
 
     /// Forgets what has arrived, and returns what is to be sent again: an expired segment once the stream works, and a
-    /// dropped one whose flow has then sent no data for `repair_timeout`.
+    /// dropped one that its sender has not repeated within `repair_timeout` after that.
     pub fn take_due(
         &mut self,
         now: Instant,

@@ -95,6 +95,26 @@ fn a_dropped_segment_that_no_later_one_reveals_is_sent_after_all() {
 }
 
 #[test]
+fn each_dropped_segment_that_a_continuing_sender_does_not_repeat_is_sent_after_all() {
+    for is_uplink in [true, false] {
+        let testbed = &mut simulated::Testbed::new(&[build_link(256, 60, 0.0)], 60, 1, 0);
+        let ends = open_flow(testbed, 80);
+        let ends = if is_uplink { ends } else { ends.reverse() };
+        let mut missing = build_segments(ends, 200);
+        // The first 150 form a queue, and the others keep the flow active.
+        for (index, segment) in missing.iter().enumerate() {
+            testbed.send_packet(is_uplink, segment);
+            testbed.run_for(milliseconds(if index < 150 { 25 } else { 200 }), |_| {});
+        }
+        let stats = [testbed.vehicle.get_stats(), testbed.hubs[0].hub.get_stats()];
+        assert!(stats[usize::from(!is_uplink)].dropped.congestion > 1);
+        let received = testbed.take_packets(is_uplink);
+        missing.retain(|segment| !received.contains(segment));
+        assert_eq!(missing.len(), 0, "uplink {is_uplink}");
+    }
+}
+
+#[test]
 fn a_feeds_segments_move_to_the_next_hub_after_an_outage() {
     let testbed = &mut simulated::Testbed::new(&[build_link(10_000, 30, 0.0)], 30, 2, 0);
     let segments = build_segments(open_flow(testbed, FEED_PORT), 5);

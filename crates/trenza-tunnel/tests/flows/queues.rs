@@ -179,8 +179,10 @@ fn a_backlog_costs_a_realtime_tcp_flow_no_segment() {
             testbed.run_for(Duration::from_millis(20), |_| {});
         }
         testbed.run_for(Duration::from_secs(20), |_| {});
-        let delivered_count = testbed.take_packets(true).len();
-        assert_eq!(delivered_count == 500, is_lossless, "{delivered_count}");
+        // A dropped segment that its sender does not repeat arrives late.
+        let drop_count = testbed.vehicle.get_stats().dropped.congestion;
+        assert_eq!(drop_count == 0, is_lossless, "{drop_count}");
+        assert_eq!(testbed.take_packets(true).len(), 500);
     }
 }
 
