@@ -2,9 +2,13 @@
 
 **Found by** an independent check of the tunnel, by a model.
 
-**How it shows.** With two connectors and a link of 1 Mbit/s, 300 `realtime` connections that open at once stall a feed for 2.1 s.
+**How it showed.** With two connectors and a link of 1 Mbit/s, 300 `realtime` connections that opened at once stalled a feed for 2.1 s.
 
-**Cause.** By reading: each new flow opens a stream to every connector, and the feed takes turns with all of them in its class.
+**Cause.** Each new flow opened a stream to every connector, with an attachment through both gateways, and the feed took turns with all of them in its class.
 
-**Open.** A limit on the streams that are being opened would send further flows to the shared streams. It is not built. A shared stream announces one flow a second, so replies through another connector would then wait for their introductions.
-`tunnel_feed_beside_new_realtime_flows` is expected to fail.
+**Fix.** A vehicle has at most 16 dedicated `realtime` streams to a connector that it has yet to confirm. Further flows use the 8 shared streams, and get their own with a later packet.
+A shared stream announces one flow a second to the other connectors, so a SYN is now exempt from that limit.
+
+**Cost.** Such a flow can be reordered once, as one beyond the limit of 256 streams already could.
+
+**Tests.** `few_realtime_streams_open_at_once_and_each_flow_gets_one_later`, `tunnel_feed_beside_new_realtime_flows`.

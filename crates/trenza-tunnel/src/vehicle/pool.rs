@@ -1,7 +1,7 @@
 //! A vehicle's streams to one hub, and the flows that own them.
 //!
 //! Invariant: a dedicated stream has at most one owner, and changes it only while it holds nothing. No
-//! flow takes a stream from an active one: beyond the limit, flows share other streams by hash.
+//! flow takes a stream from an active one: beyond the limits, flows share other streams by hash.
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
@@ -13,7 +13,7 @@ use trenza_proto::{Class, ClassSet, Instant};
 use super::feed::Feed;
 use crate::counters::Counters;
 use crate::flow::{Direction, FlowKey, FlowKind};
-use crate::io::{HubId, StreamKey, StreamOpener};
+use crate::io::{DatagramStream, HubId, StreamKey, StreamOpener};
 use crate::options::Rule;
 use crate::packet::{OwnedPacket, Packet, Transport};
 use crate::queue::{PathState, Queue};
@@ -22,6 +22,9 @@ use crate::wire::Notice;
 
 /// The limit on the dedicated streams of each class and kind.
 const MAX_DEDICATED_COUNT: usize = 256;
+/// The limit on the dedicated `Realtime` streams of each kind that the hub has yet to confirm. A feed takes turns with
+/// each of them, and their attachments cost several times a SYN.
+const MAX_OPENING_COUNT: usize = 16;
 /// The shared streams of each class and kind.
 const SHARED_COUNT: u64 = 8;
 /// A short or closed flow that is idle this long passes its stream on, which saves opening one.
@@ -146,6 +149,8 @@ struct GroupStreams {
     dedicated_count: usize,
     /// The dedicated streams without an owner. The last is reused first, so that the others can close.
     unowned: Vec<u64>,
+    /// The latest dedicated `Realtime` streams, which may still be opening.
+    opening: Vec<u64>,
     shared: [Option<u64>; SHARED_COUNT as usize],
 }
 
@@ -242,6 +247,14 @@ impl<O: StreamOpener> Pool<O> {
     pub fn announce_flow(&mut self, now: Instant, context: &mut Context<O>, packet: &Packet) {
         let dscp = packet.headers.dscp();
         if let Some(number) = self.select_stream(now, context, packet, Direction::Uplink, dscp) {
+            // A shared stream may have announced another flow just before.
+            if let Some(entry) = self
+                .entries
+                .get_mut(&number)
+                .filter(|_| packet.is_opening())
+            {
+                entry.announcement_time = None;
+            }
             self.send_binding(now, context, number, &packet.get_flow(Direction::Uplink));
         }
     }
@@ -553,7 +566,11 @@ impl<O: StreamOpener> Pool<O> {
 
     fn has_dedicated_capacity(&self, group: Group) -> bool {
         self.groups.get(&group).is_none_or(|streams| {
-            !streams.unowned.is_empty() || streams.dedicated_count < MAX_DEDICATED_COUNT
+            let is_opening = |number: &u64| is_opening(&self.entries, *number);
+            !streams.unowned.is_empty()
+                || streams.dedicated_count < MAX_DEDICATED_COUNT
+                    && (streams.opening.len() < MAX_OPENING_COUNT
+                        || !streams.opening.iter().all(is_opening))
         })
     }
 
@@ -569,7 +586,10 @@ impl<O: StreamOpener> Pool<O> {
             Some(number) => number,
             None => {
                 let number = self.open_stream(now, context, group)?;
-                self.groups.entry(group).or_default().dedicated_count += 1;
+                let streams = self.groups.entry(group).or_default();
+                streams.dedicated_count += 1;
+                (streams.opening).retain(|number| is_opening(&self.entries, *number));
+                (streams.opening).extend((group.0 == Class::Realtime).then_some(number));
                 number
             }
         };
@@ -638,4 +658,8 @@ impl<O: StreamOpener> Pool<O> {
         self.entries.insert(number, entry);
         Some(number)
     }
+}
+
+fn is_opening(entries: &BTreeMap<u64, Entry<impl DatagramStream>>, number: u64) -> bool {
+    (entries.get(&number)).is_some_and(|entry| entry.queue.stream().confirmed_offset() == 0)
 }

@@ -213,6 +213,22 @@ fn flows_beyond_the_limit_share_streams_of_their_class_in_both_directions() {
 }
 
 #[test]
+fn few_realtime_streams_open_at_once_and_each_flow_gets_one_later() {
+    let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
+    let flows = Vec::from_iter((5000..5100).map(|port| hosts.uplink(port, FEED_PORT)));
+    for ends in &flows {
+        testbed.read_from_vehicle_device(&mut prepend_virtio_header(&ends.build_syn()));
+    }
+    assert_eq!(testbed.vehicle.get_stats().flow_count, 16);
+    testbed.deliver();
+    assert_eq!(testbed.hub_device.take_packets().len(), flows.len());
+    for ends in &flows {
+        trace_packet(testbed, &ends.build_segment(1, b"sample"), true);
+    }
+    assert_eq!(testbed.vehicle.get_stats().flow_count, flows.len() as u64);
+}
+
+#[test]
 fn a_feed_is_late_from_its_first_lost_packet_until_a_hub_confirms_anything() {
     let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(5000, FEED_PORT));
     let get_age_s = |testbed: &Testbed| {
