@@ -9,6 +9,7 @@
 **Fix.** An index [names the same process](tunnel-connectors-with-two-addresses.md) at every gateway, so a request that the primary leaves unanswered for 1 s is also sent through the standby, and either answer counts.
 A refusal by the primary was not built: the vehicle would take it for that gateway's fault, and all vehicles would move whenever one connector is down.
 
-**Cost.** With fewer than four connectors, the requests for the unused indexes now wait at the standby too: up to three idle streams for each vehicle. A connector that neither of the two gateways reaches is still missed.
+**Cost.** With fewer than four connectors, the requests for the unused indexes now wait at the standby too: up to three idle streams for each vehicle.
+A vehicle that starts while neither of its two gateways reaches a connector still misses it, since a waiting request looks like one for an unused index. One that has a session dials a further gateway.
 
-**Test.** `tunnel_connector_behind_one_gateway`.
+**Test.** `tunnel_connector_behind_one_gateway`, `tunnel_feed_at_cut_of_both_gateways`, and the expected failure `tunnel_connector_behind_a_third_gateway`.

@@ -19,7 +19,7 @@ The first probe had fixed numbers far outside the window. An independent check f
 | Save the services that devices have used, and drop the rest | With a lost state directory, a download would hang for good. A service could still reach every port of its clients |
 | The kernel's connection tracking | It ends with a router's reboot, which the devices' connections survive |
 
-**Cost.** A scan with ACKs still sends a device an empty ACK for each port, and gets no answer. A scan with data learns which devices exist: discarding those resets too left a backend retransmitting for minutes after a vehicle's reboot.
+**Cost.** A scan still reached the devices, until the [services were saved](tunnel-scan-with-data.md) after all.
 After a restart, nothing shows who opened a UDP flow.
 
 **Test.** `idle_connections_survive_a_restart_behind_connection_tracking`, `neither_many_other_flows_nor_a_restart_keep_a_withdrawn_connection_open`, `a_segment_of_an_unknown_connection_passes_only_once_the_device_has_confirmed_it`,

@@ -33,6 +33,6 @@ With all of a feed's segments repeated, the longest wait in `site_faults.toml` w
 A stream holds up to 64 KiB more, an absent vehicle 32 KiB at a connector, or 256 KiB after the loss of its streams, and an agent 512 KiB. A segmented packet now has its last segment copied.
 A copy that meets another outage waits for up to 100 s more in its new stream. A connector sends an absent vehicle up to 32 KiB at its return.
 
-**Not fixed:** an agent or a connector that ends loses its own copies, and gets no packet while it is stopped. A sender on its side then waits for its timeout. `tunnel_uplink_feed_after_agent_restart` is expected to fail.
+An agent or a connector that ends loses its own copies, and gets no packet while it is stopped. [ICMP errors](tunnel-backoff-after-an-exit.md) cover that case.
 
 **Test.** `losses.rs` of `trenza-tunnel`, and `tunnel_feeds_after_agent_restart`.

@@ -71,7 +71,7 @@ impl Edge {
         device: &mut impl PacketWriter,
     ) {
         self.counters.record_drop(match refusal {
-            Refusal::Unreachable => DropReason::Unreachable,
+            Refusal::Unreachable | Refusal::NoRoute => DropReason::Unreachable,
             Refusal::TooBig => DropReason::TooBig,
         });
         // The other end may regard the connection as open, and an error for a SYN-ACK would abort it.

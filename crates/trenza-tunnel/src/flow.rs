@@ -31,6 +31,15 @@ pub(crate) enum Direction {
     Downlink,
 }
 
+impl Direction {
+    pub fn reverse(self) -> Self {
+        match self {
+            Self::Uplink => Self::Downlink,
+            Self::Downlink => Self::Uplink,
+        }
+    }
+}
+
 /// Both directions of a flow have the same key. Each end is an address and a port.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
 pub(crate) struct FlowKey {

@@ -4,6 +4,7 @@
 //! in `routes` and outside `vehicle_networks`. A packet enters only a stream that may use its destination.
 
 mod addresses;
+mod connections;
 mod introductions;
 mod peer;
 mod snapshot;
@@ -44,7 +45,7 @@ pub struct Hub<S> {
 
 struct Tables<S> {
     addresses: AddressTable,
-    /// The vehicles that have a stream, or segments that wait for one.
+    /// The vehicles that have a stream, or segments or connections that wait for one.
     peers: HashMap<Arc<str>, Arc<Mutex<Peer<S>>>>,
 }
 
@@ -150,6 +151,9 @@ impl<S: DatagramStream> Hub<S> {
             }
             Message::Binding(flow) => (Some(flow), None),
             Message::Probe(_) => (None, None),
+            Message::Connection(_) => {
+                return self.edge.counters.record_drop(DropReason::Malformed);
+            }
         };
         let has_waiting_segments = {
             // This precedes the write, so that the answer finds its stream.
@@ -157,6 +161,10 @@ impl<S: DatagramStream> Hub<S> {
             streams.record_datagram(now, stream.number, info, notice);
             if let Some(flow) = flow {
                 streams.bind_flow(stream.number, flow);
+                let tcp = packet.as_ref().and_then(|packet| packet.headers.get_tcp());
+                if tcp.is_some_and(|tcp| tcp.is_reset) {
+                    streams.connections.remove_connection(&flow);
+                }
             }
             streams.has_waiting_segments()
         };
@@ -219,16 +227,13 @@ impl<S: DatagramStream> Hub<S> {
             if peer.streams.has_waiting_segments() {
                 drop(peer);
                 self.send_waiting(now, &shared_peer);
-            } else if !peer.streams.has_streams() {
+            } else if peer.streams.is_unused() {
                 unused_names.push(Arc::clone(&peer.name));
             }
         }
         for name in unused_names {
             let peers = &mut self.tables.write().peers;
-            if peers.get(&name).is_some_and(|peer| {
-                let streams = &peer.lock().streams;
-                !streams.has_streams() && !streams.has_waiting_segments()
-            }) {
+            if (peers.get(&name)).is_some_and(|peer| peer.lock().streams.is_unused()) {
                 peers.remove(&name);
             }
         }

@@ -30,4 +30,4 @@ pub use ipnet::IpNet;
 pub use options::{FlowPattern, HubOptions, MAX_HUB_COUNT, MTU, Protocol, Rule, VehicleOptions};
 pub use packet::VIRTIO_HEADER_LENGTH;
 pub use stats::{DropCounts, Stats, Traffic};
-pub use vehicle::{Listener, RealtimeStatus, ServiceFault, Vehicle};
+pub use vehicle::{RealtimeStatus, SavedEntry, ServiceFault, Vehicle};

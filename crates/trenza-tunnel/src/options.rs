@@ -9,6 +9,8 @@ use trenza_proto::Class;
 pub const MTU: u16 = 1500;
 /// The most hubs with which a vehicle keeps a session.
 pub const MAX_HUB_COUNT: usize = 4;
+/// The TCP connections of which a vehicle's state file, or a hub, tells that vehicle's next process.
+pub(crate) const MAX_RESTORED_COUNT: usize = 128;
 
 /// A protocol that a [`FlowPattern`] can name.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

@@ -3,6 +3,7 @@
 //! Invariant: a [`Packet`] has been parsed and is consistent with its offload, whichever side it came
 //! from, so no later step can index past its end or hand the kernel an offset of the peer's choice.
 
+pub(crate) mod acknowledgment;
 mod edit;
 mod headers;
 pub(crate) mod icmp;
@@ -92,6 +93,16 @@ impl OwnedPacket {
             offload: self.offload,
             age: now - self.entry_time.unwrap_or(now),
         }
+    }
+
+    /// Parses a packet that the tunnel has built.
+    fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let mut buffer = [&[0; HEADROOM], bytes].concat();
+        Some(
+            Packet::parse(&mut buffer, Offload::default())
+                .ok()?
+                .to_owned(),
+        )
     }
 }
 

@@ -23,7 +23,7 @@ use crate::io::DatagramStream;
 use crate::options::MTU;
 use crate::packet::{OwnedPacket, Packet};
 use crate::segments::{Retention, SegmentState, Segments};
-use crate::wire::{Notice, StreamInfo};
+use crate::wire::{FormerConnection, Notice, StreamInfo};
 
 /// The limit on the copies of one stream's TCP packets.
 const MAX_COPY_BYTES: usize = 64 << 10;
@@ -175,6 +175,17 @@ impl<S: DatagramStream> Queue<S> {
             ..self.get_info(path)
         };
         self.write_datagram(now, &info.encode_binding(&FlowKey::NONE), 0, (0, 0));
+    }
+
+    pub fn send_connection(
+        &mut self,
+        now: Instant,
+        path: &PathState,
+        connection: &FormerConnection,
+    ) {
+        if let Some(datagram) = self.get_info(path).encode_connection(connection) {
+            self.write_datagram(now, &datagram, 0, (0, 0));
+        }
     }
 
     pub fn send_probe(&mut self, now: Instant, path: &PathState, notice: Option<Notice>) {

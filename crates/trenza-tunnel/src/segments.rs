@@ -198,6 +198,11 @@ impl Segments {
         self.take_matching(now, |_| true)
     }
 
+    /// Whether it has a copy of `flow` that uses a sequence number.
+    pub fn has_data(&self, flow: &FlowKey) -> bool {
+        (self.segments.iter()).any(|segment| segment.flow == *flow && segment.sequence.1 > 0)
+    }
+
     /// When the latest packet entered the tunnel, if that is a RST.
     pub fn find_reset_time(&self) -> Option<Instant> {
         let reset = self.segments.back().filter(|segment| segment.is_reset)?;

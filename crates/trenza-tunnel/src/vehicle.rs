@@ -5,6 +5,7 @@ mod feed;
 mod filter;
 mod pool;
 mod probes;
+mod recovery;
 mod repeats;
 mod uplink;
 
@@ -13,23 +14,25 @@ use std::time::Duration;
 
 use trenza_proto::{Class, Instant};
 
-pub use self::connections::Listener;
+pub use self::connections::SavedEntry;
 pub use self::feed::ServiceFault;
 use self::filter::{Filter, Verdict};
 use self::pool::Context;
 use self::probes::Probes;
+pub(crate) use self::recovery::CHECK_TIMEOUT;
+use self::recovery::{Recovery, Request};
 pub use self::uplink::RealtimeStatus;
 use self::uplink::Uplink;
 use crate::counters::{Counters, DropReason};
 use crate::edge::Edge;
-use crate::flow::{Direction, is_within};
+use crate::flow::{Direction, FlowKey, is_within};
 use crate::fragments::Fragments;
 use crate::io::{HubId, PacketWriter, StreamKey, StreamOpener};
 use crate::options::VehicleOptions;
 use crate::packet::reset::build_reset;
 use crate::packet::{OwnedPacket, Packet, Transport, VIRTIO_HEADER_LENGTH};
 use crate::stats::Stats;
-use crate::wire::{self, Message};
+use crate::wire::{self, FormerConnection, Message};
 
 /// The vehicle's end. It opens every stream, classifies the flows and filters what the hubs send.
 pub struct Vehicle<O: StreamOpener> {
@@ -45,6 +48,7 @@ struct Flows<O: StreamOpener> {
     edge: Edge,
     filter: Filter,
     probes: Probes,
+    recovery: Recovery,
     uplink: Uplink<O>,
 }
 
@@ -71,6 +75,7 @@ impl<O: StreamOpener> Vehicle<O> {
             edge,
             filter: Filter::default(),
             probes: Probes::default(),
+            recovery: Recovery::default(),
         };
         Self {
             flows,
@@ -103,20 +108,40 @@ impl<O: StreamOpener> Vehicle<O> {
         self.flows.options = options;
     }
 
-    /// Takes what [`take_changed_listeners`](Self::take_changed_listeners) has returned to an earlier process, so
-    /// that the connections which the backend opened then end with their entry in `inbound`.
-    pub fn restore_listeners(&mut self, listeners: &[Listener]) {
-        self.flows.filter.connections.restore_listeners(listeners);
+    /// Takes what [`list_entries`](Self::list_entries) has returned to an earlier process, or `None` if that is lost.
+    /// Its connections then continue, and those that the backend has opened end with their entry in `inbound`.
+    pub fn restore_entries(&mut self, now: Instant, entries: Option<&[SavedEntry]>) {
+        let connections = &mut self.flows.filter.connections;
+        let Some(entries) = entries else {
+            return connections.record_lost_entries(now);
+        };
+        for (flow, backend) in connections.restore_entries(entries) {
+            let earlier_numbers = Vec::new();
+            let connection = FormerConnection {
+                flow,
+                backend,
+                earlier_numbers,
+            };
+            self.flows.restore_connection(now, connection, false);
+        }
     }
 
-    /// The ports that have accepted a connection from the backend, if they have changed since the last call.
-    pub fn take_changed_listeners(&mut self) -> Option<Vec<Listener>> {
-        self.flows.filter.connections.take_changed_listeners()
+    /// The ports that have accepted a connection through the tunnel, and the latest connections that are open.
+    pub fn list_entries(&self) -> Vec<SavedEntry> {
+        (self.flows.filter.connections).list_entries(self.flows.recovery.list_connections())
+    }
+
+    /// Those entries, if there has been a new port or a new feed since the last call.
+    pub fn take_changed_entries(&mut self) -> Option<Vec<SavedEntry>> {
+        let has_changed = std::mem::take(&mut self.flows.filter.connections.has_unsaved_entry);
+        has_changed.then(|| self.list_entries())
     }
 
     /// Sets the hubs that have issued a session, best first. The streams to any other are reset.
     pub fn set_hubs(&mut self, now: Instant, hubs: &[HubId]) {
-        self.flows.uplink.set_hubs(now, hubs);
+        if self.flows.uplink.set_hubs(now, hubs) {
+            self.flows.recovery.restart_probes(now);
+        }
     }
 
     /// Sets the RTT of the slowest link in use, from which the queues of both ends get their length.
@@ -166,8 +191,14 @@ impl<O: StreamOpener> Vehicle<O> {
         datagram: &mut [u8],
         device: &mut impl PacketWriter,
     ) {
-        let Ok((_, Message::Packet(packet))) = wire::decode(datagram) else {
-            return self.counters.record_drop(DropReason::Malformed);
+        let packet = match wire::decode(datagram) {
+            Ok((_, Message::Packet(packet))) => packet,
+            Ok((_, Message::Connection(connection))) => {
+                let flow = connection.flow;
+                self.flows.restore_connection(now, connection, true);
+                return self.flows.release_segments(now, flow, device);
+            }
+            _ => return self.counters.record_drop(DropReason::Malformed),
         };
         (self.inbound_fragments).resolve(now, packet, &self.counters, |packet| {
             self.flows.handle_inbound(now, key, packet, device)
@@ -183,14 +214,13 @@ impl<O: StreamOpener> Vehicle<O> {
     pub fn handle_timeout(&mut self, now: Instant, device: &mut impl PacketWriter) {
         self.flows.filter.remove_expired(now);
         self.flows.probes.remove_old(now, &self.counters);
-        for mut probe in self.flows.probes.take_probes(now) {
-            device.write_packet(&[0; VIRTIO_HEADER_LENGTH], probe.as_packet().bytes());
-        }
+        write_own_packets(&mut self.flows.probes.take_probes(now), device);
         self.outbound_fragments.remove_old(now, &self.counters);
         self.inbound_fragments.remove_old(now, &self.counters);
-        self.flows
-            .uplink
-            .handle_timeout(now, &self.flows.edge, device);
+        self.flows.uplink.handle_timeout(now);
+        // Its ICMP errors must precede the ACKs that wait.
+        self.flows.check_connections(now, device);
+        (self.flows.uplink).send_waiting(now, &self.flows.edge, device);
     }
 
     /// Whether it has a hub, and neither that nor all links have been silent for long.
@@ -214,9 +244,15 @@ impl<O: StreamOpener> Vehicle<O> {
 impl<O: StreamOpener> Flows<O> {
     fn handle_outbound(&mut self, now: Instant, packet: Packet, device: &mut impl PacketWriter) {
         let held_segments = self.probes.take_segments(&packet);
+        let flow = packet.get_flow(Direction::Uplink);
+        if (packet.headers.get_tcp()).is_some_and(|tcp| tcp.is_reset || tcp.is_syn) {
+            self.recovery.remove_check(&flow);
+        }
         match self.filter.check_outbound(now, &packet, &self.options) {
             Verdict::Pass => self.uplink.send_packet(now, packet, &self.edge, device),
-            Verdict::Ignore if self.probes.holds_data(&packet) => {
+            Verdict::Ignore
+                if self.probes.holds_data(&packet) && self.filter.connections.has_server(&flow) =>
+            {
                 self.uplink.send_packet(now, packet, &self.edge, device)
             }
             Verdict::Ignore => {}
@@ -235,6 +271,13 @@ impl<O: StreamOpener> Flows<O> {
         device: &mut impl PacketWriter,
     ) {
         let counters = &self.edge.counters;
+        if self.recovery.delays_segment(now, &packet) {
+            self.probes
+                .hold_segment(now, key, (&packet, false), counters);
+            return;
+        }
+        let [uplink_request, mut request] =
+            (self.recovery).answer_check(&packet, &self.filter.connections);
         match self.filter.check_inbound(now, &packet, &self.options) {
             Verdict::Pass => {
                 // `rp_filter` would drop the error, on which path MTU discovery depends. A traceroute needs its source.
@@ -242,17 +285,62 @@ impl<O: StreamOpener> Flows<O> {
                 {
                     packet.replace_error_source();
                 }
+                write_own_packets(&mut request.errors, device);
                 self.edge.deliver_packet(&packet, device);
+                write_own_packets(&mut request.segments, device);
                 self.uplink.record_inbound(now, key, &packet);
+                send_request(now, &mut self.uplink, uplink_request);
             }
             Verdict::Ignore => {}
             Verdict::Drop(reason) => counters.record_drop(reason),
             Verdict::Reset => self.reset_sender(now, &packet, Direction::Downlink, device),
-            Verdict::Probe => {
-                if let Some(mut probe) = self.probes.hold_segment(now, key, &packet, counters) {
-                    device.write_packet(&[0; VIRTIO_HEADER_LENGTH], probe.as_packet().bytes());
-                }
+            Verdict::Hold { needs_probe } => {
+                let segment = (&packet, needs_probe);
+                let mut probe = self.probes.hold_segment(now, key, segment, counters);
+                write_own_packets(probe.as_mut_slice(), device);
             }
+        }
+    }
+
+    fn release_segments(&mut self, now: Instant, flow: FlowKey, device: &mut impl PacketWriter) {
+        if self.filter.connections.find_connection(&flow).is_some() {
+            for (key, mut segment) in self.probes.take_flow(flow) {
+                self.handle_inbound(now, key, segment.as_packet(), device);
+            }
+        }
+    }
+
+    /// Takes a connection that an earlier process has had, unless this one has seen it open.
+    fn restore_connection(&mut self, now: Instant, former: FormerConnection, is_from_hub: bool) {
+        let (connections, flow) = (&mut self.filter.connections, former.flow);
+        if is_within(&self.options.routes, flow.remote.0)
+            && (connections.find_connection(&flow)).is_none_or(|each| each.is_inferred)
+        {
+            connections.record_former(&flow, former.backend.dscp, &self.options);
+            self.recovery.restore_connection(now, former, is_from_hub);
+        }
+    }
+
+    fn check_connections(&mut self, now: Instant, device: &mut impl PacketWriter) {
+        let (connections, uplink) = (&mut self.filter.connections, &mut self.uplink);
+        connections.scan_feeds(now, |flow, dscp| {
+            uplink.context.find_class(flow, dscp) == Some(Class::Realtime)
+        });
+        for flow in std::mem::take(&mut uplink.interrupted_flows) {
+            if let Some(connection) = connections.find_connection(&flow) {
+                self.recovery.check_connection(now, flow, connection);
+            }
+        }
+        let rtt = uplink.get_rtt();
+        (self.recovery).send_probes(now, rtt, connections, |flow, direction, build_request| {
+            if direction == Direction::Downlink {
+                write_own_packets(&mut build_request().segments, device);
+                return true;
+            }
+            uplink.may_probe(flow) && send_request(now, uplink, build_request())
+        });
+        for flow in self.recovery.end_delays(now) {
+            self.release_segments(now, flow, device);
         }
     }
 
@@ -265,10 +353,7 @@ impl<O: StreamOpener> Flows<O> {
         device: &mut impl PacketWriter,
     ) {
         self.edge.counters.record_drop(DropReason::Filtered);
-        let reverse = match direction {
-            Direction::Uplink => Direction::Downlink,
-            Direction::Downlink => Direction::Uplink,
-        };
+        let reverse = direction.reverse();
         if let Some(tcp) = packet.headers.get_tcp().filter(|tcp| !tcp.is_reset)
             && let Some(sequence) = tcp.acknowledgment
             && let Some(reset) = build_reset(&packet.get_flow(direction), reverse, sequence)
@@ -290,6 +375,23 @@ impl<O: StreamOpener> Flows<O> {
             Direction::Downlink => self.edge.deliver_packet(&reset.as_packet(), device),
         }
     }
+}
+
+/// Writes `packets` that the tunnel has built, and that so count as no traffic.
+fn write_own_packets(packets: &mut [OwnedPacket], device: &mut impl PacketWriter) {
+    for packet in packets {
+        device.write_packet(&[0; VIRTIO_HEADER_LENGTH], packet.as_packet().bytes());
+    }
+}
+
+/// Returns whether there is a stream for it.
+fn send_request(now: Instant, uplink: &mut Uplink<impl StreamOpener>, request: Request) -> bool {
+    let Request {
+        mut errors,
+        mut segments,
+    } = request;
+    (segments.iter_mut())
+        .all(|segment| uplink.send_own(now, std::mem::take(&mut errors), segment.as_packet()))
 }
 
 fn is_ipv4_unreachable(packet: &Packet) -> bool {

@@ -5,13 +5,16 @@
 //! A packet follows as it is. A binding is the protocol, and then the address in 16 bytes and the port
 //! of the local and of the remote end. A probe's body is empty or a notice, which release 0.5 ignores: a byte with a bit for
 //! each class that no working link carries and a high bit for the first notice, and optionally the index of such a class and a binding's body.
+//! A hub answers the first notice with a datagram for each TCP connection, whose body is a count of the backend's earlier acknowledgment
+//! numbers in a byte, those numbers, and an empty ACK with the backend's latest state.
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;
 
 use trenza_proto::{Class, ClassSet};
 
-use crate::flow::FlowKey;
+use crate::flow::{Direction, FlowKey};
+use crate::packet::acknowledgment::{Acknowledgment, MAX_EARLIER_COUNT};
 use crate::packet::{HEADROOM, Malformed, Offload, Packet};
 
 const RTT_UNIT_MS: u64 = 8;
@@ -22,6 +25,7 @@ const FIRST_NOTICE_FLAG: u8 = 1 << 7;
 const TYPE_PACKET: u16 = 0;
 const TYPE_BINDING: u16 = 1;
 const TYPE_PROBE: u16 = 2;
+const TYPE_CONNECTION: u16 = 3;
 
 /// What each datagram says about its stream. Only a hub reads it.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -38,6 +42,17 @@ pub(crate) enum Message<'a> {
     Binding(FlowKey),
     /// Its confirmation shows that the hub is alive.
     Probe(Option<Notice>),
+    Connection(FormerConnection),
+}
+
+/// A TCP connection that the vehicle has used before its first notice.
+#[derive(Clone, Debug)]
+pub(crate) struct FormerConnection {
+    pub flow: FlowKey,
+    /// The backend's latest state.
+    pub backend: Acknowledgment,
+    /// See [`EarlierNumbers`](crate::packet::acknowledgment::EarlierNumbers).
+    pub earlier_numbers: Vec<u32>,
 }
 
 /// Tells a hub which classes are stalled while another works, since their own streams cannot.
@@ -59,6 +74,20 @@ impl StreamInfo {
         let mut datagram = Vec::from(self.encode_header(TYPE_BINDING, Offload::default()));
         encode_flow(flow, &mut datagram);
         datagram
+    }
+
+    pub fn encode_connection(self, connection: &FormerConnection) -> Option<Vec<u8>> {
+        let FormerConnection {
+            flow,
+            backend,
+            earlier_numbers,
+        } = connection;
+        let mut packet = backend.build_packet(flow, Direction::Downlink, backend.sequence)?;
+        let mut datagram = Vec::from(self.encode_header(TYPE_CONNECTION, Offload::default()));
+        datagram.push(earlier_numbers.len().try_into().ok()?);
+        datagram.extend(earlier_numbers.iter().flat_map(|each| each.to_be_bytes()));
+        datagram.extend(packet.as_packet().bytes());
+        Some(datagram)
     }
 
     pub fn encode_probe(self, notice: Option<Notice>) -> Vec<u8> {
@@ -105,9 +134,23 @@ pub(crate) fn decode(datagram: &mut [u8]) -> Result<(StreamInfo, Message<'_>), M
         }
         TYPE_BINDING => Message::Binding(decode_flow(&datagram[HEADROOM..]).ok_or(Malformed)?),
         TYPE_PROBE => Message::Probe(decode_notice(&datagram[HEADROOM..])),
+        TYPE_CONNECTION => Message::Connection(decode_connection(datagram).ok_or(Malformed)?),
         _ => return Err(Malformed),
     };
     Ok((info, message))
+}
+
+fn decode_connection(datagram: &mut [u8]) -> Option<FormerConnection> {
+    let (count, rest) = datagram[HEADROOM..].split_first()?;
+    let count = Some(usize::from(*count)).filter(|count| *count <= MAX_EARLIER_COUNT)?;
+    let numbers = rest.as_chunks().0.get(..count)?;
+    let earlier_numbers = Vec::from_iter(numbers.iter().copied().map(u32::from_be_bytes));
+    let packet = Packet::parse(&mut datagram[1 + 4 * count..], Offload::default()).ok()?;
+    Some(FormerConnection {
+        flow: packet.get_flow(Direction::Downlink),
+        backend: Acknowledgment::from_packet(&packet)?,
+        earlier_numbers,
+    })
 }
 
 fn decode_notice(bytes: &[u8]) -> Option<Notice> {

@@ -42,16 +42,17 @@ impl Tunnel {
         dialers: &Arc<Dialers>,
     ) -> Result<Self> {
         let queue = queues.pop().context("the tunnel's device has no queue")?;
-        let (listener_file, listeners) = ListenerFile::open(&config.state_directory);
+        let (listener_file, entries) = ListenerFile::open(&config.state_directory);
         let data_path = Arc::new(VehicleTunnel::start(
             tunnel.options.clone(),
-            &listeners,
+            entries.as_deref(),
             queue,
         ));
         let listener_file = Arc::new(listener_file);
         tokio::spawn({
             let (file, data_path) = (Arc::clone(&listener_file), Arc::clone(&data_path));
-            async move { file.follow_tunnel(&data_path).await }
+            let is_empty = entries.is_none_or(|entries| entries.is_empty());
+            async move { file.follow_tunnel(&data_path, is_empty).await }
         });
         tokio::spawn(rtt::follow_links(endpoint.clone(), Arc::clone(&data_path)));
         tokio::spawn(follow_certificate(
@@ -107,7 +108,7 @@ impl Tunnel {
         let deliver_resets = join_all(clients.iter().map(|client| client.deliver_resets()));
         join(
             deliver_resets,
-            self.listener_file.save_change(&self.data_path),
+            self.listener_file.save_entries(&self.data_path),
         )
         .await;
     }

@@ -26,7 +26,7 @@ use super::tunnel::TunnelSnapshot;
 use crate::config::{ClassName, Name};
 
 /// Increase it with each change of [`Snapshot`] or of a type in it, and keep decoding the last release's.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 #[derive(Debug, Deserialize, Serialize)]
 pub struct Snapshot {

@@ -16,7 +16,7 @@ use crate::device::DeviceQueue;
 use crate::io::{HubId, StreamKey, StreamOpener};
 use crate::options::VehicleOptions;
 use crate::stats::Stats;
-use crate::vehicle::{Listener, Vehicle};
+use crate::vehicle::{SavedEntry, Vehicle};
 
 /// The right to open streams of one class to one hub.
 #[derive(Clone, Debug)]
@@ -51,8 +51,12 @@ struct Opener {
 }
 
 impl VehicleTunnel {
-    /// Starts reading `queue`, the device's only queue. See [`Vehicle::restore_listeners`] for `listeners`.
-    pub fn start(options: VehicleOptions, listeners: &[Listener], queue: DeviceQueue) -> Self {
+    /// Starts reading `queue`, the device's only queue. See [`Vehicle::restore_entries`] for `entries`.
+    pub fn start(
+        options: VehicleOptions,
+        entries: Option<&[SavedEntry]>,
+        queue: DeviceQueue,
+    ) -> Self {
         let shared = Arc::new_cyclic(|shared| {
             let opener = Opener {
                 shared: Weak::clone(shared),
@@ -60,7 +64,7 @@ impl VehicleTunnel {
                 failure_times: HashMap::new(),
             };
             let mut vehicle = Vehicle::new(options, opener);
-            vehicle.restore_listeners(listeners);
+            vehicle.restore_entries(read_clock(), entries);
             let vehicle = Mutex::new(vehicle);
             Shared {
                 vehicle,
@@ -101,9 +105,14 @@ impl VehicleTunnel {
         (self.shared.vehicle.lock()).set_options(read_clock(), options, &mut &self.shared.queue);
     }
 
-    /// See [`Vehicle::take_changed_listeners`].
-    pub fn take_changed_listeners(&self) -> Option<Vec<Listener>> {
-        self.shared.vehicle.lock().take_changed_listeners()
+    /// See [`Vehicle::list_entries`].
+    pub fn list_entries(&self) -> Vec<SavedEntry> {
+        self.shared.vehicle.lock().list_entries()
+    }
+
+    /// See [`Vehicle::take_changed_entries`].
+    pub fn take_changed_entries(&self) -> Option<Vec<SavedEntry>> {
+        self.shared.vehicle.lock().take_changed_entries()
     }
 
     /// Replaces the sessions, which list the best hub first. The streams to any other hub are reset.

@@ -16,6 +16,7 @@ use trenza_proto::{Class, ClassSet, Instant};
 
 pub(super) use self::snapshot::PeerSnapshot;
 use super::SessionClaim;
+use super::connections::Connections;
 use super::introductions::Introductions;
 use crate::counters::{Counters, DropReason};
 use crate::flow::{DOWN_TIMEOUT, Direction, FlowKey, FlowKind};
@@ -24,6 +25,7 @@ use crate::packet::{OwnedPacket, Packet};
 use crate::queue::{PathState, Queue};
 use crate::segments::Segments;
 use crate::stats::Stats;
+use crate::vehicle::CHECK_TIMEOUT;
 use crate::wire::{Notice, StreamInfo};
 
 /// The flows that a shared stream remembers.
@@ -63,6 +65,9 @@ pub(super) struct PeerStreams<S> {
     waiting: Segments,
     /// When the latest first notice arrived, and the first stream of its session.
     replacement: Option<(Instant, u64)>,
+    pub connections: Connections,
+    /// When a stream last ended.
+    removal_time: Instant,
 }
 
 impl<S: DatagramStream> PeerStreams<S> {
@@ -79,6 +84,8 @@ impl<S: DatagramStream> PeerStreams<S> {
             has_notice: false,
             waiting: Segments::default(),
             replacement: None,
+            connections: Connections::default(),
+            removal_time: Instant::ZERO,
         }
     }
 
@@ -88,6 +95,10 @@ impl<S: DatagramStream> PeerStreams<S> {
 
     pub fn has_waiting_segments(&self) -> bool {
         !self.waiting.is_empty()
+    }
+
+    pub fn is_unused(&self) -> bool {
+        !self.has_streams() && !self.has_waiting_segments() && self.connections.is_empty()
     }
 
     pub fn add_stream(
@@ -115,6 +126,7 @@ impl<S: DatagramStream> PeerStreams<S> {
         let Some(mut entry) = self.entries.remove(&number) else {
             return;
         };
+        self.removal_time = now;
         for flow in &entry.flows {
             unbind_flow(&mut self.flows, flow, number);
         }
@@ -153,6 +165,7 @@ impl<S: DatagramStream> PeerStreams<S> {
         if let Some(notice) = notice {
             if notice.is_first {
                 self.unbind_earlier_flows(now, number);
+                self.send_connections(now, number);
             }
             (self.stalled_classes, self.has_notice) = (notice.stalled_classes, true);
             self.stalled_flows
@@ -209,6 +222,9 @@ impl<S: DatagramStream> PeerStreams<S> {
             (self.entries.get(number)).is_some_and(|entry| entry.claim.has_address(flow.local.0))
         };
         let bound_number = self.flows.get(&flow).copied().filter(has_address);
+        if packet.entry_time.is_none() {
+            (self.connections).record_packet(now, &packet, bound_number.is_some());
+        }
         let stalled_class = bound_number
             .is_none()
             .then(|| self.stalled_flows.get(&flow))
@@ -240,6 +256,9 @@ impl<S: DatagramStream> PeerStreams<S> {
 
     /// Measures the queues, and lets each overdue RST discard what precedes it.
     pub fn handle_timeout(&mut self, now: Instant) {
+        if !self.has_streams() && now >= self.removal_time + CHECK_TIMEOUT {
+            self.connections = Connections::default();
+        }
         let mut aborted = Vec::new();
         for (number, entry) in &mut self.entries {
             let path = &mut self.paths[entry.queue.class.index()];
@@ -294,6 +313,16 @@ impl<S: DatagramStream> PeerStreams<S> {
         let packets = packets.collect();
         self.keep_segments(now, packets);
         self.replacement = Some((now, first_number));
+    }
+
+    fn send_connections(&mut self, now: Instant, number: u64) {
+        let Some(Entry { queue, claim, .. }) = self.entries.get_mut(&number) else {
+            return;
+        };
+        let connections = self.connections.list_connections();
+        for connection in connections.filter(|each| claim.has_address(each.flow.local.0)) {
+            queue.send_connection(now, &self.paths[queue.class.index()], &connection);
+        }
     }
 
     fn get_progress_time(&self) -> Instant {

@@ -73,6 +73,18 @@ impl Packet<'_> {
         }
     }
 
+    /// Sets the DSCP of a packet whose traffic class and flow label are 0.
+    pub(super) fn set_dscp(&mut self, dscp: u8) {
+        let class = dscp << 2;
+        self.headers.traffic_class = class;
+        match self.source() {
+            IpAddr::V4(_) => {
+                self.edit_with_checksum(0..2, IPV4_CHECKSUM_OFFSET, |bytes| bytes[1] = class);
+            }
+            IpAddr::V6(_) => write_u16(self.bytes_mut(), 0, 0x6000 | u16::from(class) << 4),
+        }
+    }
+
     /// Sets the congestion mark (RFC 3168 section 5). Returns false if the sender does not use ECN.
     pub fn mark_congestion(&mut self) -> bool {
         if self.headers.traffic_class & ECN_MASK == 0 {

@@ -4,7 +4,9 @@ use std::net::IpAddr;
 
 use etherparse::{Icmpv4Type, Icmpv6Type, PacketBuilder, icmpv4, icmpv6};
 
-use super::{Packet, Transport};
+use super::reset::build_segment;
+use super::{OwnedPacket, Packet, Transport};
+use crate::flow::{Direction, FlowKey};
 use crate::options::MTU;
 
 pub(super) const HOP_LIMIT: u8 = 64;
@@ -17,7 +19,19 @@ const MAX_IPV6_QUOTE_LENGTH: usize = 1232;
 pub(crate) enum Refusal {
     /// A soft error for TCP (RFC 1122 section 4.2.3.9), so an open connection keeps trying.
     Unreachable,
+    /// The same, with the code for which Linux undoes a TCP backoff in IPv6 too (RFC 6069 section 3).
+    NoRoute,
     TooBig,
+}
+
+/// The error for a segment in `direction` that starts at `sequence`.
+pub(crate) fn build_retransmission_error(
+    flow: &FlowKey,
+    direction: Direction,
+    sequence: u32,
+) -> Option<OwnedPacket> {
+    let mut segment = build_segment(flow, direction, (sequence, 0), Some)?;
+    OwnedPacket::from_bytes(&build_error(&segment.as_packet(), Refusal::NoRoute)?)
 }
 
 /// The answer to `packet`, unless RFC 1122 section 3.2.2 forbids one. Its source is the packet's
@@ -41,7 +55,7 @@ pub(crate) fn build_error(packet: &Packet, refusal: Refusal) -> Option<Vec<u8>> 
     let result = match (packet.destination(), packet.source()) {
         (IpAddr::V4(source), IpAddr::V4(destination)) => {
             let header = match refusal {
-                Refusal::Unreachable => icmpv4::DestUnreachableHeader::Host,
+                Refusal::Unreachable | Refusal::NoRoute => icmpv4::DestUnreachableHeader::Host,
                 Refusal::TooBig => {
                     icmpv4::DestUnreachableHeader::FragmentationNeeded { next_hop_mtu: MTU }
                 }
@@ -54,6 +68,9 @@ pub(crate) fn build_error(packet: &Packet, refusal: Refusal) -> Option<Vec<u8>> 
             let kind = match refusal {
                 Refusal::Unreachable => {
                     Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::Address)
+                }
+                Refusal::NoRoute => {
+                    Icmpv6Type::DestinationUnreachable(icmpv6::DestUnreachableCode::NoRoute)
                 }
                 Refusal::TooBig => Icmpv6Type::PacketTooBig { mtu: MTU.into() },
             };

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use etherparse::{PacketBuilder, PacketBuilderStep, TcpHeader, TcpHeaderSlice, TcpOptionElement};
 
 use super::icmp::HOP_LIMIT;
-use super::{HEADROOM, Offload, OwnedPacket, Packet};
+use super::{OwnedPacket, Packet};
 use crate::flow::{Direction, FlowKey};
 
 /// A RST in `direction`. Its receiver accepts only the next `sequence` number (RFC 5961 section 3.2).
@@ -45,7 +45,7 @@ pub(crate) fn build_probe(segment: &Packet, distance: u32) -> Option<OwnedPacket
     })
 }
 
-fn build_segment(
+pub(super) fn build_segment(
     flow: &FlowKey,
     direction: Direction,
     (sequence, window): (u32, u16),
@@ -64,12 +64,8 @@ fn build_segment(
         }
         _ => return None,
     };
-    let mut buffer = vec![0; HEADROOM];
+    let mut bytes = Vec::new();
     let builder = set_flags(builder.tcp(source_port, destination_port, sequence, window))?;
-    builder.write(&mut buffer, &[]).ok()?;
-    Some(
-        Packet::parse(&mut buffer, Offload::default())
-            .ok()?
-            .to_owned(),
-    )
+    builder.write(&mut bytes, &[]).ok()?;
+    OwnedPacket::from_bytes(&bytes)
 }

@@ -1,26 +1,51 @@
 //! The TCP connections through a vehicle's tunnel, and which side has opened each.
 //!
 //! Invariant: the table is a cache. The device's next segment restores a connection that a restart or a limit has
-//! removed, and its [`Listener`] then tells whether the backend had opened it. A scan fills only `unanswered`.
+//! removed, and `listeners` then tell whether the backend had opened it. A scan fills only `unanswered`.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
+use etherparse::IpNumber;
 use hashlink::LinkedHashMap;
 use serde::{Deserialize, Serialize};
+use trenza_proto::Instant;
 
 use super::filter::{insert_entry, is_listed};
 use crate::flow::{Direction, FlowKey, is_within};
-use crate::options::VehicleOptions;
+use crate::options::{MAX_RESTORED_COUNT, VehicleOptions};
+use crate::packet::acknowledgment::{Acknowledgment, EarlierNumbers};
 use crate::packet::reset::build_reset;
 use crate::packet::{OwnedPacket, Packet, Tcp};
 
-/// A port on the vehicle that has accepted a connection from an address of the backend.
+/// How long any device may be probed once the saved entries are lost. An idle connection's keep-alive is due by then
+/// (RFC 9293 section 3.8.4).
+const LOST_ENTRIES_PERIOD: Duration = Duration::from_hours(3);
+/// A feed's connection is saved at its second scan, so that short ones cause no write.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// One thing that a vehicle's next process needs to know about the TCP connections.
 #[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
-pub struct Listener {
-    local: SocketAddr,
-    remote: IpAddr,
-    /// That of the latest connection's SYN.
-    dscp: u8,
+pub struct SavedEntry(EntryKind);
+
+#[derive(Clone, Copy, Debug, Deserialize, Eq, PartialEq, Serialize)]
+#[serde(untagged)]
+enum EntryKind {
+    /// A port on the vehicle that has accepted a connection from an address of the backend.
+    Listener {
+        local: SocketAddr,
+        remote: IpAddr,
+        /// That of the latest connection's SYN.
+        dscp: u8,
+    },
+    /// A port in the backend that has accepted a connection from a device.
+    Service { local: IpAddr, remote: SocketAddr },
+    /// A connection that was open.
+    Connection {
+        local: SocketAddr,
+        remote: SocketAddr,
+        backend: Acknowledgment,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -33,13 +58,21 @@ pub(super) enum ConnectionState {
 }
 
 #[derive(Default)]
-struct Connection {
+pub(super) struct Connection {
     /// The DSCP of the SYN, if the backend has sent that.
     inbound_dscp: Option<u8>,
     is_withdrawn: bool,
     /// The next sequence number of each [`Direction`], and whether that has ended.
     next_sequences: [Option<u32>; 2],
     has_ended: [bool; 2],
+    /// The latest of each [`Direction`].
+    acknowledgments: [Option<Acknowledgment>; 2],
+    /// The device's.
+    pub earlier_numbers: EarlierNumbers,
+    /// Whether an earlier process may have had it.
+    pub is_inferred: bool,
+    /// The scans that have found it open, if it is a feed's.
+    scan_count: u8,
 }
 
 impl Connection {
@@ -48,6 +81,18 @@ impl Connection {
             inbound_dscp,
             ..Self::default()
         }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.is_closed() && !self.is_withdrawn
+    }
+
+    pub fn get_acknowledgment(&self, direction: Direction) -> Option<Acknowledgment> {
+        self.acknowledgments[direction as usize]
+    }
+
+    pub fn get_next_sequence(&self, direction: Direction) -> Option<u32> {
+        self.next_sequences[direction as usize]
     }
 
     fn is_allowed(&self, flow: &FlowKey, options: &VehicleOptions) -> bool {
@@ -76,6 +121,8 @@ impl Connection {
             *next = Some(end);
         }
         self.has_ended[direction as usize] |= tcp.is_fin;
+        let latest = &mut self.acknowledgments[direction as usize];
+        *latest = Acknowledgment::from_packet(packet).or(*latest);
     }
 }
 
@@ -85,24 +132,120 @@ pub(super) struct Connections {
     unanswered: LinkedHashMap<FlowKey, Connection>,
     answered: LinkedHashMap<FlowKey, Connection>,
     listeners: LinkedHashMap<(SocketAddr, IpAddr), u8>,
-    has_new_listener: bool,
+    services: LinkedHashMap<(IpAddr, SocketAddr), ()>,
+    pub has_unsaved_entry: bool,
+    /// Until then, `listeners` and `services` may lack the ports of open connections.
+    incomplete_time: Instant,
+    scan_time: Instant,
 }
 
 impl Connections {
-    pub fn restore_listeners(&mut self, listeners: &[Listener]) {
-        for each in listeners {
-            insert_entry(&mut self.listeners, (each.local, each.remote), each.dscp);
+    /// Returns the connections among `entries`, with the backend's state.
+    pub fn restore_entries(&mut self, entries: &[SavedEntry]) -> Vec<(FlowKey, Acknowledgment)> {
+        let mut connections = Vec::new();
+        for entry in entries {
+            match entry.0 {
+                EntryKind::Listener {
+                    local,
+                    remote,
+                    dscp,
+                } => {
+                    insert_entry(&mut self.listeners, (local, remote), dscp);
+                }
+                EntryKind::Service { local, remote } => {
+                    insert_entry(&mut self.services, (local, remote), ());
+                }
+                EntryKind::Connection {
+                    local,
+                    remote,
+                    backend,
+                } => {
+                    let [local, remote] = [local, remote].map(|end| (end.ip(), end.port()));
+                    let protocol = IpNumber::TCP.0;
+                    connections.push((
+                        FlowKey {
+                            protocol,
+                            local,
+                            remote,
+                        },
+                        backend,
+                    ));
+                }
+            }
+        }
+        connections
+    }
+
+    pub fn record_lost_entries(&mut self, now: Instant) {
+        self.incomplete_time = now + LOST_ENTRIES_PERIOD;
+    }
+
+    /// `restored` are the connections of an earlier process on which the backend has not answered yet.
+    pub fn list_entries(
+        &self,
+        restored: impl Iterator<Item = (FlowKey, Acknowledgment)>,
+    ) -> Vec<SavedEntry> {
+        let listeners =
+            (self.listeners.iter()).map(|(&(local, remote), &dscp)| EntryKind::Listener {
+                local,
+                remote,
+                dscp,
+            });
+        let services =
+            (self.services.keys()).map(|&(local, remote)| EntryKind::Service { local, remote });
+        let find_backend = |each: &Connection| each.get_acknowledgment(Direction::Downlink);
+        let open = (self.list_open()).filter_map(|(flow, each)| Some((*flow, find_backend(each)?)));
+        let restored =
+            restored.filter(|(flow, _)| self.answered.get(flow).and_then(find_backend).is_none());
+        let connections = (open.chain(restored).take(MAX_RESTORED_COUNT)).map(|(flow, backend)| {
+            let (local, remote) = (flow.local.into(), flow.remote.into());
+            EntryKind::Connection {
+                local,
+                remote,
+                backend,
+            }
+        });
+        Vec::from_iter(listeners.chain(services).chain(connections).map(SavedEntry))
+    }
+
+    /// Sets `has_unsaved_entry` once a connection lasts that `is_feed`, which gets its flow and its DSCP.
+    pub fn scan_feeds(&mut self, now: Instant, is_feed: impl Fn(&FlowKey, u8) -> bool) {
+        if now < self.scan_time {
+            return;
+        }
+        self.scan_time = now + SCAN_INTERVAL;
+        for (flow, connection) in self.answered.iter_mut().rev().take(MAX_RESTORED_COUNT) {
+            let mut states = connection.acknowledgments.into_iter().flatten();
+            if connection.is_open() && states.any(|state| is_feed(flow, state.dscp)) {
+                connection.scan_count = connection.scan_count.saturating_add(1);
+                self.has_unsaved_entry |= connection.scan_count == 2;
+            }
         }
     }
 
-    /// All listeners, if there has been a new one since the last call.
-    pub fn take_changed_listeners(&mut self) -> Option<Vec<Listener>> {
-        let listeners = (self.listeners.iter()).map(|(&(local, remote), &dscp)| Listener {
-            local,
-            remote,
-            dscp,
-        });
-        std::mem::take(&mut self.has_new_listener).then(|| listeners.collect())
+    pub fn find_connection(&self, flow: &FlowKey) -> Option<&Connection> {
+        self.answered.get(flow)
+    }
+
+    /// Whether the server's port of `flow` has accepted a connection from the other host.
+    pub fn has_server(&self, flow: &FlowKey) -> bool {
+        self.services
+            .contains_key(&(flow.local.0, flow.remote.into()))
+            || self
+                .listeners
+                .contains_key(&(flow.local.into(), flow.remote.0))
+    }
+
+    /// Whether the device may have a connection with `flow` that this table lacks.
+    pub fn may_exist(&self, now: Instant, flow: &FlowKey) -> bool {
+        now < self.incomplete_time || self.has_server(flow)
+    }
+
+    /// Records a connection of an earlier process, of which only a hub may know.
+    pub fn record_former(&mut self, flow: &FlowKey, dscp: u8, options: &VehicleOptions) {
+        if !self.has_server(flow) && !is_listed(&options.inbound, flow, dscp) {
+            self.insert_service(flow);
+        }
     }
 
     /// Records a SYN that has passed. It replaces a connection with the same ports only once it is answered.
@@ -119,6 +262,7 @@ impl Connections {
     /// Records any other segment, whose TCP header is `tcp`.
     pub fn record_segment(
         &mut self,
+        now: Instant,
         packet: &Packet,
         tcp: Tcp,
         direction: Direction,
@@ -147,6 +291,13 @@ impl Connections {
         };
         if connection.is_withdrawn {
             return ConnectionState::Withdrawn;
+        }
+        if let (Direction::Uplink, Some(previous), Some(latest)) = (
+            direction,
+            connection.get_acknowledgment(direction),
+            tcp.acknowledgment,
+        ) {
+            (connection.earlier_numbers).record_numbers(now, previous.number, latest);
         }
         connection.record_segment(packet, direction);
         if connection.is_closed() {
@@ -195,14 +346,30 @@ impl Connections {
             tcp.is_syn || flow.local.1 < flow.remote.1 && is_listed(&options.inbound, flow, dscp)
         };
         let recorded_dscp = self.listeners.get(&(flow.local.into(), flow.remote.0));
-        Connection::new((recorded_dscp.copied()).or_else(|| is_accepted().then_some(dscp)))
+        Connection {
+            is_inferred: true,
+            ..Connection::new((recorded_dscp.copied()).or_else(|| is_accepted().then_some(dscp)))
+        }
+    }
+
+    fn insert_service(&mut self, flow: &FlowKey) {
+        let key = (flow.local.0, flow.remote.into());
+        self.has_unsaved_entry |= !self.services.contains_key(&key);
+        insert_entry(&mut self.services, key, ());
+    }
+
+    fn list_open(&self) -> impl Iterator<Item = (&FlowKey, &Connection)> {
+        let latest = self.answered.iter().rev().take(MAX_RESTORED_COUNT);
+        latest.filter(|(_, connection)| connection.is_open())
     }
 
     fn insert_answered(&mut self, flow: FlowKey, connection: Connection) {
         if let Some(dscp) = connection.inbound_dscp {
             let key = (flow.local.into(), flow.remote.0);
-            self.has_new_listener |= self.listeners.get(&key) != Some(&dscp);
+            self.has_unsaved_entry |= self.listeners.get(&key) != Some(&dscp);
             insert_entry(&mut self.listeners, key, dscp);
+        } else {
+            self.insert_service(&flow);
         }
         insert_entry(&mut self.answered, flow, connection);
     }

@@ -1,6 +1,7 @@
 //! Decides which packets from the hubs reach the vehicle's network.
 //!
 //! Invariant: a packet passes only on a flow that the vehicle has opened, or that the present `inbound` lists.
+//! A probe passes only between a port and a host that have had a connection, or shortly after the loss of that record.
 
 use std::hash::Hash;
 use std::time::Duration;
@@ -27,8 +28,10 @@ pub(super) enum Verdict {
     Ignore,
     /// The packet is dropped, and its sender gets a RST.
     Reset,
-    /// The segment passes only if the device has its connection.
-    Probe,
+    /// The segment passes only if the device shows that it has its connection.
+    Hold {
+        needs_probe: bool,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +69,7 @@ impl Filter {
             Transport::Tcp(tcp) => {
                 let state = self
                     .connections
-                    .record_segment(packet, tcp, direction, options);
+                    .record_segment(now, packet, tcp, direction, options);
                 if state == ConnectionState::Withdrawn {
                     return Verdict::Reset;
                 }
@@ -124,10 +127,13 @@ impl Filter {
             }
             Transport::Tcp(tcp) => match self
                 .connections
-                .record_segment(packet, tcp, direction, options)
+                .record_segment(now, packet, tcp, direction, options)
             {
                 ConnectionState::Withdrawn => return Verdict::Reset,
-                ConnectionState::Unknown if !is_listed_flow() => return Verdict::Probe,
+                ConnectionState::Unknown if !is_listed_flow() => {
+                    let needs_probe = self.connections.may_exist(now, &flow);
+                    return Verdict::Hold { needs_probe };
+                }
                 ConnectionState::Allowed | ConnectionState::Unknown => true,
             },
             Transport::EchoRequest => is_listed_flow(),

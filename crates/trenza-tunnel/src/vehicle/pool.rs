@@ -219,6 +219,23 @@ impl<O: StreamOpener> Pool<O> {
         None
     }
 
+    /// Sends ICMP `errors` on the stream of the TCP `segment` that is to follow them, and to bind its flow again.
+    pub fn send_errors(
+        &mut self,
+        now: Instant,
+        context: &mut Context<O>,
+        segment: &Packet,
+        errors: Vec<OwnedPacket>,
+    ) {
+        let dscp = segment.headers.dscp();
+        let number = self.select_stream(now, context, segment, Direction::Uplink, dscp);
+        if let Some(Entry { queue, .. }) = number.and_then(|number| self.entries.get_mut(&number)) {
+            for mut error in errors {
+                queue.send_packet(now, &mut self.paths[queue.class.index()], error.as_packet());
+            }
+        }
+    }
+
     /// Moves the flow of a `packet` that has arrived on the stream `arrival_number` to its own stream.
     /// A new flow gets its class from `dscp`.
     pub fn record_inbound(
@@ -345,6 +362,17 @@ impl<O: StreamOpener> Pool<O> {
                 .as_ref()?
                 .dscp,
         )
+    }
+
+    /// The flow that owns the stream `number`.
+    pub fn find_owner(&self, number: u64) -> Option<FlowKey> {
+        Some(self.entries.get(&number)?.owner.as_ref()?.flow)
+    }
+
+    /// The flows that own a stream whose class `matches`.
+    pub fn list_flows(&self, matches: impl Fn(Class) -> bool) -> impl Iterator<Item = FlowKey> {
+        let entries = (self.entries.values()).filter(move |entry| matches(entry.queue.class));
+        entries.filter_map(|entry| Some(entry.owner.as_ref()?.flow))
     }
 
     pub fn has_flows(&self) -> bool {

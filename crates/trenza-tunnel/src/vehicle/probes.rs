@@ -1,7 +1,7 @@
 //! Asks a device whether it has a TCP connection that the filter does not know, as after a restart.
 //!
 //! Invariant: until the device has answered, it gets no byte that the backend has chosen but the addresses, ports,
-//! sequence numbers, window and timestamps, and the backend learns only that a device has refused its data.
+//! sequence numbers, window and timestamps. It gets none at all unless the filter asks for a probe.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use crate::packet::{OwnedPacket, Packet};
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Only a probe below the device's window draws an ACK (RFC 9293 section 3.10.7.4), and connection tracking on the way
 /// accepts none that is far below. The segment may follow lost ones, so its probes lie further and further before it.
-const PROBE_DISTANCES: [u32; 5] = [1, 1 << 14, 1 << 16, 1 << 19, 1 << 23];
+pub(super) const PROBE_DISTANCES: [u32; 5] = [1, 1 << 14, 1 << 16, 1 << 19, 1 << 23];
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_HELD_BYTES: usize = 256 << 10;
 const MAX_HELD_COUNT: usize = 256;
@@ -42,16 +42,16 @@ pub(super) struct Probes {
 }
 
 impl Probes {
-    /// Holds a `packet` that has arrived on `stream`. Returns the probe for the device, unless its flow has had one.
+    /// Holds a `packet` that has arrived on `stream`. Returns the probe for the device, if it `needs_probe` and its flow has had none.
     pub fn hold_segment(
         &mut self,
         now: Instant,
         stream: StreamKey,
-        packet: &Packet,
+        (packet, needs_probe): (&Packet, bool),
         counters: &Counters,
     ) -> Option<OwnedPacket> {
         let (flow, length) = (packet.get_flow(Direction::Downlink), packet.bytes().len());
-        let is_first = self.held.iter().all(|held| held.flow != flow);
+        let is_first = needs_probe && self.held.iter().all(|held| held.flow != flow);
         self.held_bytes += length;
         self.held.push_back(HeldSegment {
             flow,
@@ -85,7 +85,14 @@ impl Probes {
             let refused = self.held.iter_mut().filter(|held| held.flow == flow);
             refused.for_each(|held| held.probe_index = None);
         }
-        if !is_answer || self.held.iter().all(|held| held.flow != flow) {
+        match is_answer {
+            true => self.take_flow(flow),
+            false => Vec::new(),
+        }
+    }
+
+    pub fn take_flow(&mut self, flow: FlowKey) -> Vec<(StreamKey, OwnedPacket)> {
+        if self.held.iter().all(|held| held.flow != flow) {
             return Vec::new();
         }
         let (matching, others): (VecDeque<_>, _) =

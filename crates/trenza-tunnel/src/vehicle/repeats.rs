@@ -60,6 +60,10 @@ impl Repeats {
         self.remove_flow(&packet.get_flow(Direction::Uplink));
     }
 
+    pub fn has_lost_data(&self, flow: &FlowKey) -> bool {
+        self.lost.has_data(flow)
+    }
+
     pub fn remove_flow(&mut self, flow: &FlowKey) {
         self.segments.remove(flow);
     }

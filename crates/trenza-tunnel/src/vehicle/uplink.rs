@@ -66,6 +66,8 @@ pub(super) struct Uplink<O: StreamOpener> {
     failure_time: Option<Instant>,
     repeats: Repeats,
     change_count: u64,
+    /// The flows whose packets from the backend a hub may have lost, until the caller takes them.
+    pub interrupted_flows: Vec<FlowKey>,
 }
 
 impl<O: StreamOpener> Uplink<O> {
@@ -82,18 +84,24 @@ impl<O: StreamOpener> Uplink<O> {
             failure_time: None,
             repeats: Repeats::default(),
             change_count: 0,
+            interrupted_flows: Vec::new(),
         }
     }
 
-    pub fn set_hubs(&mut self, now: Instant, hubs: &[HubId]) {
+    /// Returns whether one of `hubs` is new.
+    pub fn set_hubs(&mut self, now: Instant, hubs: &[HubId]) -> bool {
+        let mut has_new_hub = false;
         let previous_first = self.pools.first().map(|pool| pool.hub);
         let mut previous = std::mem::take(&mut self.pools);
         for hub in hubs.iter().take(MAX_HUB_COUNT) {
             let index = previous.iter().position(|pool| pool.hub == *hub);
+            has_new_hub |= index.is_none();
             let pool = index.map_or_else(|| Pool::new(*hub), |index| previous.remove(index));
             self.pools.push(pool);
         }
         self.set_rtt(self.rtt);
+        let flows = previous.iter().flat_map(|pool| pool.list_flows(|_| true));
+        self.interrupted_flows.extend(flows);
         let removed = (previous.iter_mut()).find(|pool| Some(pool.hub) == self.active_hub);
         let first = hubs.first().copied();
         if let Some(pool) = removed {
@@ -106,6 +114,7 @@ impl<O: StreamOpener> Uplink<O> {
             self.change_hub(first);
         }
         self.return_to_first_hub();
+        has_new_hub
     }
 
     pub fn set_rtt(&mut self, rtt: Duration) {
@@ -121,6 +130,15 @@ impl<O: StreamOpener> Uplink<O> {
     }
 
     pub fn set_stalled_classes(&mut self, now: Instant, classes: &[Class]) {
+        // The backend has backed off in the outage, and its route may have left the hub that holds its segments.
+        let is_feed = |class| class == Class::Realtime;
+        if self.context.stall_times[Class::Realtime.index()].is_some()
+            && !classes.contains(&Class::Realtime)
+        {
+            let others = (self.pools.iter()).filter(|pool| Some(pool.hub) != self.active_hub);
+            let flows = others.flat_map(|pool| pool.list_flows(is_feed));
+            self.interrupted_flows.extend(flows);
+        }
         for class in Class::ALL {
             let time = &mut self.context.stall_times[class.index()];
             *time = classes.contains(&class).then(|| time.unwrap_or(now));
@@ -184,6 +202,25 @@ impl<O: StreamOpener> Uplink<O> {
         }
     }
 
+    /// Whether there is a hub, and `flow` has no packet on the way to it that will draw an answer.
+    pub fn may_probe(&self, flow: &FlowKey) -> bool {
+        (self.find_active_index()).is_some_and(|index| !self.pools[index].may_hold_packets(flow))
+    }
+
+    /// Sends the tunnel's own `segment` behind ICMP `errors` about its connection. Returns whether there is a stream.
+    pub fn send_own(&mut self, now: Instant, errors: Vec<OwnedPacket>, segment: Packet) -> bool {
+        if let Some(index) = self.find_active_index().filter(|_| !errors.is_empty()) {
+            self.pools[index].send_errors(now, &mut self.context, &segment, errors);
+        }
+        // Such data follows, with the device's acknowledgment, and draws an answer too.
+        (self.repeats).has_lost_data(&segment.get_flow(Direction::Uplink))
+            || self.try_send(now, segment).is_none()
+    }
+
+    pub fn get_rtt(&self) -> Duration {
+        self.rtt
+    }
+
     pub fn record_inbound(&mut self, now: Instant, key: StreamKey, packet: &Packet) {
         let flow = packet.get_flow(Direction::Downlink);
         self.repeats.remove_flow(&flow);
@@ -200,11 +237,13 @@ impl<O: StreamOpener> Uplink<O> {
 
     pub fn remove_stream(&mut self, now: Instant, key: StreamKey) {
         let pool = self.pools.iter_mut().find(|pool| pool.hub == key.hub);
+        (self.interrupted_flows).extend(pool.as_ref().and_then(|pool| pool.find_owner(key.number)));
         let packets = pool.map(|pool| pool.remove_stream(now, key.number));
         self.repeats.record_losses(now, packets.unwrap_or_default());
     }
 
-    pub fn handle_timeout(&mut self, now: Instant, edge: &Edge, device: &mut impl PacketWriter) {
+    /// Does the work that depends on time, up to a change of the hub.
+    pub fn handle_timeout(&mut self, now: Instant) {
         for pool in &mut self.pools {
             for mut reset in pool.handle_timeout(now, &mut self.context) {
                 pool.send_packet(now, &mut self.context, reset.as_packet());
@@ -217,6 +256,10 @@ impl<O: StreamOpener> Uplink<O> {
         {
             self.context.feed.delay_time = now;
         }
+    }
+
+    /// Sends the packets that wait for a stream, and the repetitions that are due.
+    pub fn send_waiting(&mut self, now: Instant, edge: &Edge, device: &mut impl PacketWriter) {
         self.send_repeats(now);
         self.return_to_first_hub();
         let failure_time = self.failure_time;
@@ -348,6 +391,7 @@ impl<O: StreamOpener> Uplink<O> {
     /// Takes back the segments that wait for the active hub.
     fn abandon_active_hub(&mut self, now: Instant) {
         if let Some(index) = self.find_active_index() {
+            (self.interrupted_flows).extend(self.pools[index].list_flows(|_| true));
             let packets = self.pools[index].remove_waiting_streams(now);
             self.repeats.record_losses(now, packets);
         }

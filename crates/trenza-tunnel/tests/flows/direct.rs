@@ -9,8 +9,8 @@ use std::time::Duration;
 use trenza_proto::resumable::Expiry;
 use trenza_proto::{Class, Instant};
 use trenza_tunnel::{
-    DatagramStream, Hub, HubId, HubStream, SessionClaim, StreamKey, StreamOpener, Vehicle,
-    VehicleOptions,
+    DatagramStream, Hub, HubId, HubStream, SavedEntry, SessionClaim, StreamKey, StreamOpener,
+    Vehicle, VehicleOptions,
 };
 
 use crate::packets::{
@@ -118,12 +118,20 @@ impl Testbed {
         }
     }
 
-    /// Replaces the vehicle by a new process with `options`, which gets the listeners of the former.
+    /// Replaces the vehicle by a new process with `options`, which gets the entries of the former.
     pub fn restart_vehicle(&mut self, options: VehicleOptions) {
-        let listeners = self.vehicle.take_changed_listeners().unwrap_or_default();
+        let entries = self.vehicle.list_entries();
+        self.restart_with_entries(options, Some(&entries));
+    }
+
+    pub fn restart_with_entries(
+        &mut self,
+        options: VehicleOptions,
+        entries: Option<&[SavedEntry]>,
+    ) {
         self.vehicle = Vehicle::new(options, Opener::default());
         self.deliver();
-        self.vehicle.restore_listeners(&listeners);
+        self.vehicle.restore_entries(self.now, entries);
         self.vehicle.set_hubs(self.now, &[HubId(0)]);
         self.advance(Duration::ZERO);
         self.deliver();

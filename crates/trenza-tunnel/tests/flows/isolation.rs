@@ -32,7 +32,10 @@ fn only_listed_flows_open_towards_the_vehicle() {
                 passes_downlink(testbed, ends.build_segment(1, b"x")),
                 is_listed
             );
-            assert!(passes_uplink(testbed, ends.reverse().build_reset(1)));
+            assert_eq!(
+                passes_uplink(testbed, ends.reverse().build_reset(1)),
+                is_listed
+            );
             assert_eq!(passes_downlink(testbed, ends.build_syn()), is_listed);
         }
         testbed.advance(Duration::from_secs(2));
@@ -268,6 +271,8 @@ fn an_error_from_a_router_outside_the_routes_gets_a_source_that_passes_rp_filter
 fn a_segment_of_an_unknown_connection_passes_only_once_the_device_has_confirmed_it() {
     for hosts in list_hosts() {
         let (testbed, ends) = (&mut Testbed::new(), hosts.uplink(40000, 443));
+        testbed.send_uplink(&hosts.uplink(40001, 443).build_segment(1, b"request"));
+        testbed.restart_vehicle(build_vehicle_options());
         let segment = ends.reverse().build_segment(7, b"payload");
         let [probe] = &testbed.send_downlink(&segment)[..] else {
             panic!("expected one probe");
@@ -290,6 +295,44 @@ fn a_segment_of_an_unknown_connection_passes_only_once_the_device_has_confirmed_
             std::slice::from_ref(&segment)
         );
         assert!(passes_downlink(testbed, segment));
+    }
+}
+
+#[test]
+fn a_scan_with_data_reaches_no_device_and_gets_no_answer() {
+    for hosts in list_hosts() {
+        let testbed = &mut Testbed::new();
+        let (mut other_device, mut other_server) = (hosts, hosts);
+        [other_device.local, other_server.remote] = match hosts.local.is_ipv4() {
+            true => ["10.64.0.19", "10.20.0.11"],
+            false => ["fd00:64::19", "fd00:20::11"],
+        }
+        .map(|text| text.parse().unwrap());
+        testbed.send_uplink(&hosts.uplink(40000, 443).build_segment(1, b"request"));
+        let scanned = [
+            hosts.downlink(23, 444),
+            other_device.downlink(23, 443),
+            other_server.downlink(23, 443),
+        ];
+        // The third scan follows the loss of the saved entries.
+        for (round, is_probed) in [false, false, true, false].into_iter().enumerate() {
+            for ends in scanned {
+                let probes = testbed.send_downlink(&ends.build_segment(7, b"scan"));
+                assert_eq!(probes.len(), usize::from(is_probed), "{round} {ends:?}");
+                assert!(
+                    testbed
+                        .send_uplink(&ends.reverse().build_reset(1))
+                        .is_empty()
+                );
+            }
+            testbed.advance(Duration::from_secs(2));
+            assert!(testbed.vehicle_device.take_packets().is_empty());
+            match round {
+                0 => testbed.crash_vehicle(),
+                1 => testbed.restart_with_entries(build_vehicle_options(), None),
+                _ => testbed.advance(Duration::from_hours(3)),
+            }
+        }
     }
 }
 

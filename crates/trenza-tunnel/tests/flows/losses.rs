@@ -215,6 +215,7 @@ fn a_segment_behind_lost_ones_is_probed_until_the_device_answers() {
         &mut direct::Testbed::new(),
         list_hosts()[0].downlink(5000, 80),
     );
+    testbed.restart_with_entries(build_vehicle_options(), None);
     let (next_sequence, options) = (1 << 30, [TcpOptionElement::Timestamp(7, 8)]);
     let builder = ends.start_tcp(next_sequence + 40_000).ack(1);
     let segment = finish_tcp(builder.options(&options).unwrap(), b"order");

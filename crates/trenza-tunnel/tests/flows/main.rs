@@ -14,6 +14,7 @@ mod packets;
 mod pipes;
 mod properties;
 mod queues;
+mod recovery;
 mod reloads;
 mod simulated;
 mod steps;

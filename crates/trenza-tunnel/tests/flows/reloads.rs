@@ -224,7 +224,7 @@ proptest! {
     ) {
         const FIRST_PORT: u16 = 50_000;
         let (testbed, hosts) = (&mut Testbed::new(), list_hosts()[0]);
-        let (mut edited, mut applied, mut listeners) = ([false; 3], [false; 3], Vec::new());
+        let (mut edited, mut applied, mut entries) = ([false; 3], [false; 3], Vec::new());
         // The ends, and the index of the port if the backend has opened it.
         let mut connections: Vec<(Ends, Option<u16>)> = Vec::new();
         for (remote_port, step) in (100..).zip(steps) {
@@ -247,9 +247,8 @@ proptest! {
                     if matches!(step, Step::Reload) {
                         testbed.vehicle.set_options(testbed.now, options, &mut testbed.vehicle_device);
                     } else {
-                        listeners = testbed.vehicle.take_changed_listeners().unwrap_or(listeners);
-                        testbed.restart_vehicle(options);
-                        testbed.vehicle.restore_listeners(&listeners);
+                        entries = testbed.vehicle.take_changed_entries().unwrap_or(entries);
+                        testbed.restart_with_entries(options, Some(&entries));
                     }
                 }
             }

@@ -1,4 +1,4 @@
-//! Keeps the ports that have accepted the backend's connections across restarts, so that `inbound` still applies to those.
+//! Keeps the tunnel's TCP connections and their servers' ports across restarts, so that those continue and `inbound` still applies.
 
 use std::path::Path;
 use std::time::Duration;
@@ -6,8 +6,9 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use trenza_linux::state_file::StateFile;
-use trenza_tunnel::{Listener, VehicleTunnel};
+use trenza_tunnel::{SavedEntry, VehicleTunnel};
 
+const FILE_NAME: &str = "tunnel-listeners.json";
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// After a burst of [`BURST_COUNT`], writes are this far apart, which spares a router's flash.
 const WRITE_SPACING: Duration = Duration::from_secs(30);
@@ -17,23 +18,35 @@ const BURST_COUNT: u32 = 16;
 pub struct ListenerFile(Mutex<StateFile>);
 
 impl ListenerFile {
-    pub fn open(state_directory: &Path) -> (Self, Vec<Listener>) {
-        let (file, listeners) = StateFile::open(state_directory.join("tunnel-listeners.json"));
-        (Self(Mutex::new(file)), listeners)
+    /// The entries are `None` if an earlier process has used `state_directory`, and has left none that can be read.
+    pub fn open(state_directory: &Path) -> (Self, Option<Vec<SavedEntry>>) {
+        let (file, entries) = StateFile::open::<Option<_>>(state_directory.join(FILE_NAME));
+        let is_first_start = || !state_directory.join("usage.json").exists();
+        let entries = entries.or_else(|| is_first_start().then(Vec::new));
+        (Self(Mutex::new(file)), entries)
+    }
+
+    pub async fn save_entries(&self, tunnel: &VehicleTunnel) {
+        let file = self.0.lock().await;
+        file.save(tunnel.list_entries()).await;
     }
 
     /// Returns whether there was a change.
-    pub async fn save_change(&self, tunnel: &VehicleTunnel) -> bool {
+    async fn save_change(&self, tunnel: &VehicleTunnel) -> bool {
         let file = self.0.lock().await;
-        let Some(listeners) = tunnel.take_changed_listeners() else {
+        let Some(entries) = tunnel.take_changed_entries() else {
             return false;
         };
-        file.save(listeners).await;
+        file.save(entries).await;
         true
     }
 
-    /// Never returns.
-    pub async fn follow_tunnel(&self, tunnel: &VehicleTunnel) {
+    /// Never returns. `is_empty` says that the process has started without entries.
+    pub async fn follow_tunnel(&self, tunnel: &VehicleTunnel, is_empty: bool) {
+        // The next process must not take the file for lost.
+        if is_empty {
+            self.save_entries(tunnel).await;
+        }
         // When the whole burst is available again.
         let mut refill_time = Instant::now();
         loop {

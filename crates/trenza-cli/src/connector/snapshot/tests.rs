@@ -101,9 +101,12 @@ fn create_tunnel_snapshot() -> Value {
     let queue = json!({
         "is_dedicated": true, "held": [held], "confirmed_offset": 60, "copies": segments, "next_sequence": [flow, 61],
     });
+    let backend =
+        json!({"sequence": 64, "number": 65, "window": 66, "timestamps": [67, 68], "dscp": 46});
     let peer = json!({
         "streams": [[{"session": ([11; 16]), "number": 1}, queue, [flow]]], "rtt": age, "stalled_classes": 2,
         "stalled_flows": [[flow, 1]], "wait_duration": age, "waiting": segments,
+        "connections": {"open": [[flow, backend, [[69, age]]]], "ended": [flow]},
         "introductions": {"flows": [[flow, age, age]], "refill_duration": age},
     });
     json!({
@@ -120,7 +123,7 @@ fn create_tunnel_snapshot() -> Value {
 fn the_encoding_changes_only_with_the_format_version() {
     let bytes = create_snapshot().encode().unwrap();
     let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
-    assert_eq!((FORMAT_VERSION, digest.as_str()), (3, "1d1aa3d519bee54a"));
+    assert_eq!((FORMAT_VERSION, digest.as_str()), (4, "d20e1fcb7a343b79"));
     assert_eq!(Snapshot::decode(&bytes).unwrap().encode().unwrap(), bytes);
 }
 
@@ -146,5 +149,5 @@ fn a_truncated_or_extended_snapshot_and_another_version_are_refused() {
     assert!(Snapshot::decode(&[&bytes[..], &[0]].concat()).is_err());
     bytes[0] += 1;
     let error = Snapshot::decode(&bytes).unwrap_err().to_string();
-    assert!(error.contains("has format 4"), "{error}");
+    assert!(error.contains("has format 5"), "{error}");
 }

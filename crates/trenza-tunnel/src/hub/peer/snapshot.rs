@@ -9,6 +9,7 @@ use trenza_proto::{Class, ClassSet, Instant};
 
 use super::PeerStreams;
 use crate::flow::FlowKey;
+use crate::hub::connections::{Connections, ConnectionsSnapshot};
 use crate::hub::introductions::{Introductions, IntroductionsSnapshot};
 use crate::io::DatagramStream;
 use crate::queue::QueueSnapshot;
@@ -26,6 +27,7 @@ pub(in crate::hub) struct PeerSnapshot<K> {
     stalled_flows: Vec<(FlowKey, u8)>,
     wait_duration: Option<Duration>,
     waiting: SegmentsSnapshot,
+    connections: ConnectionsSnapshot,
 }
 
 impl<K> PeerSnapshot<K> {
@@ -57,6 +59,7 @@ impl<S: DatagramStream> PeerStreams<S> {
             ),
             wait_duration: wait_time.map(|time| now - time),
             waiting: self.waiting.take_snapshot(now),
+            connections: self.connections.take_snapshot(now),
         }
     }
 
@@ -76,6 +79,8 @@ impl<S: DatagramStream> PeerStreams<S> {
         self.stalled_flows = (snapshot.stalled_flows.into_iter().filter_map(find_class)).collect();
         self.wait_time = snapshot.wait_duration.map(|age| snapshot_time - age);
         self.waiting = Segments::restore(snapshot_time, snapshot.waiting);
+        self.connections = Connections::restore(snapshot_time, snapshot.connections);
+        self.removal_time = snapshot_time;
         let numbers = HashMap::<_, _>::from_iter(
             (self.entries.iter()).map(|(number, entry)| (get_id(entry.queue.stream()), *number)),
         );

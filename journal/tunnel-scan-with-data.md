@@ -1,0 +1,23 @@
+# A scan with data learnt which devices exist
+
+**Found by** an independent check of the tunnel, by a model.
+
+**How it showed.** With an empty `inbound`, ten segments with data from a backend host gave the device ten empty ACKs, and the host ten resets.
+
+**Cause.** The filter [probed the device](tunnel-filter-forgot-connections.md) for every unknown connection, since any might have preceded a restart, and passed its reset so that a writer learns of a reboot.
+
+**Fix.** The agent also saves the backend's ports to which each device has connected. Only a segment between such a port and that device, or between a saved port of the device and its client, is probed or answered.
+Two more sources cover a file that is lost or not yet written:
+
+- A connector answers a new process's first notice with the connections that it has carried for that vehicle. The backend cannot add one, because only the vehicle binds a flow.
+- If a state directory has been used and lacks the file, as after release 0.5, every segment is probed for 3 hours, and none is answered. Without that, a download would hang at the upgrade.
+
+| Option | Why not |
+| --- | --- |
+| The same reset for present and absent devices | It resets a live connection whose device answers late, and the probes still reach the LAN |
+| Probes after every start with an empty state directory | That is every first start |
+
+**Cost.** A server that a device has used can still tell from that port whether the device is up. With an empty state directory and a connector that has restarted too, a connection whose device
+only receives waits until the device sends. A stop now always writes the file.
+
+**Tests.** `a_scan_with_data_reaches_no_device_and_gets_no_answer`, `tunnel_scan_with_data`, `tunnel_flows_after_agent_loses_its_state`.
