@@ -7,8 +7,18 @@ from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
-    create_check("tunnel.check_tunnel_feed_beside_new_realtime_flows", "the feed shares its class with the new streams"),
-    create_check("tunnel.check_tunnel_uplink_feed_after_agent_restart", "the sender has backed off, and the new agent has none of its segments"),
+    create_check("tunnel.check_tunnel_connector_behind_a_third_gateway", "a request that waits at both gateways looks like one for an unused index", strict=True),
+    create_check("tunnel_restarts.check_tunnel_slow_feed_at_connector_crash_after_outage", "the outage has raised the sender's estimate of the RTT", strict=True),
+    create_regression("tunnel.check_tunnel_feed_beside_new_realtime_flows"),
+    create_regression("tunnel.check_tunnel_uplink_feed_after_agent_restart"),
+    create_regression("tunnel.check_tunnel_feed_at_cut_of_both_gateways"),
+    create_regression("tunnel_limits.check_tunnel_flows_beyond_the_stream_limit"),
+    create_regression("tunnel_limits.check_tunnel_queue_overflow"),
+    create_regression("tunnel_restarts.check_tunnel_flows_after_agent_stop"),
+    create_regression("tunnel_restarts.check_tunnel_flows_after_agent_loses_its_state"),
+    create_regression("tunnel_restarts.check_tunnel_flows_after_only_connector_crashes"),
+    create_regression("tunnel_restarts.check_tunnel_feeds_after_agent_and_connector_crash"),
+    create_regression("tunnel_restarts.check_tunnel_scan_with_data"),
     create_regression("tunnel.check_tunnel_feed_after_upgrade_in_outage"),
     create_regression("tunnel.check_tunnel_datagram_age_after_upgrade_in_outage"),
     create_regression("tunnel.check_tunnel_segment_after_long_outage"),

@@ -329,6 +329,39 @@ def check_tunnel_connector_behind_one_gateway(has_trigger: bool) -> None:
     assert_vehicles_are_reachable(testbed, 0)
 
 
+def check_tunnel_connector_behind_a_third_gateway(has_trigger: bool) -> None:
+    """A starting vehicle gets packets from a connector that only a gateway other than its two reaches."""
+    testbed = TunnelTestbed(gateway_count=3, connector_count=2)
+    agent = testbed.create_vehicle([Link(30)])
+    testbed.start_processes()
+    require_condition(lambda: len(agent.get_status()["gateways"]) == 2, "standby")
+    time.sleep(3)
+    addresses = [gateway["address"] for gateway in agent.get_status()["gateways"]]
+    agent.stop_process(signal.SIGTERM)
+    for address in addresses[: 1 + has_trigger]:
+        index = socket.inet_aton(address.split(":")[0])[3] - 1
+        mark_packets(testbed.gateways[index], testbed.connectors[0])
+    drop_marked_packets(testbed.connectors)
+    time.sleep(3)
+    agent.start_process()
+    assert_vehicles_are_reachable(testbed, 0)
+
+
+def check_tunnel_feed_at_cut_of_both_gateways(has_trigger: bool) -> None:
+    """A feed from the backend stays within the bound if only a third gateway still reaches its connector."""
+    link, testbed = Link(30), TunnelTestbed(gateway_count=3, connector_count=2)
+    agent = testbed.create_vehicle([link])
+    testbed.start_processes()
+    feed = start_downlink_feed(agent)
+    time.sleep(3)
+    for gateway in agent.get_status()["gateways"][: 1 + has_trigger]:
+        index = socket.inet_aton(gateway["address"].split(":")[0])[3] - 1
+        mark_packets(testbed.gateways[index], testbed.connectors[0])
+    time.sleep(1)
+    start_thread(drop_marked_packets, testbed.connectors)
+    assert_delivery([feed], link.compute_bound(), 20)
+
+
 def check_tunnel_connectors_with_two_addresses(has_trigger: bool) -> None:
     """Vehicles get packets from each of four connectors whose names have two addresses."""
     testbed, lines = TunnelTestbed(connector_count=4), []
