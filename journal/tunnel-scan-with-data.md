@@ -9,8 +9,9 @@
 **Fix.** The agent also saves the backend's ports to which each device has connected. Only a segment between such a port and that device, or between a saved port of the device and its client, is probed or answered.
 Two more sources cover a file that is lost or not yet written:
 
-- A connector answers a new process's first notice with the connections that it has carried for that vehicle. The backend cannot add one, because only the vehicle binds a flow.
-- If a state directory has been used and lacks the file, as after release 0.5, every segment is probed for 3 hours, and none is answered. Without that, a download would hang at the upgrade.
+- A connector answers a new process's first notice with the connections that it has carried for that vehicle, and the servers of its latest SYNs. The backend cannot add one, because only the vehicle binds a flow.
+  Without those servers, an existing test lost a connection that had opened just before a crash.
+- If a state directory has been used and lacks the file, as after release 0.5, every segment is probed for 3 hours, across restarts, and none is answered. Without that, a download would hang at the upgrade.
 
 | Option | Why not |
 | --- | --- |

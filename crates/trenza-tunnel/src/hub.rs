@@ -161,10 +161,9 @@ impl<S: DatagramStream> Hub<S> {
             streams.record_datagram(now, stream.number, info, notice);
             if let Some(flow) = flow {
                 streams.bind_flow(stream.number, flow);
-                let tcp = packet.as_ref().and_then(|packet| packet.headers.get_tcp());
-                if tcp.is_some_and(|tcp| tcp.is_reset) {
-                    streams.connections.remove_connection(&flow);
-                }
+            }
+            if let Some(packet) = &packet {
+                streams.connections.record_uplink(packet);
             }
             streams.has_waiting_segments()
         };

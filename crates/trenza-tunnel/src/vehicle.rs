@@ -113,9 +113,9 @@ impl<O: StreamOpener> Vehicle<O> {
     pub fn restore_entries(&mut self, now: Instant, entries: Option<&[SavedEntry]>) {
         let connections = &mut self.flows.filter.connections;
         let Some(entries) = entries else {
-            return connections.record_lost_entries(now);
+            return connections.record_lost_entries(now, Duration::MAX);
         };
-        for (flow, backend) in connections.restore_entries(entries) {
+        for (flow, backend) in connections.restore_entries(now, entries) {
             let earlier_numbers = Vec::new();
             let connection = FormerConnection {
                 flow,
@@ -197,6 +197,9 @@ impl<O: StreamOpener> Vehicle<O> {
                 let flow = connection.flow;
                 self.flows.restore_connection(now, connection, true);
                 return self.flows.release_segments(now, flow, device);
+            }
+            Ok((_, Message::Binding(flow))) => {
+                return self.flows.restore_service(now, flow, device);
             }
             _ => return self.counters.record_drop(DropReason::Malformed),
         };
@@ -304,9 +307,22 @@ impl<O: StreamOpener> Flows<O> {
 
     fn release_segments(&mut self, now: Instant, flow: FlowKey, device: &mut impl PacketWriter) {
         if self.filter.connections.find_connection(&flow).is_some() {
-            for (key, mut segment) in self.probes.take_flow(flow) {
+            for (key, mut segment) in self.probes.take_matching(|other| *other == flow) {
                 self.handle_inbound(now, key, segment.as_packet(), device);
             }
+        }
+    }
+
+    /// Takes a server to which an earlier process has connected the device of `flow`.
+    fn restore_service(&mut self, now: Instant, flow: FlowKey, device: &mut impl PacketWriter) {
+        if self.filter.connections.has_server(&flow) {
+            return;
+        }
+        self.filter.connections.insert_service(&flow);
+        let matches =
+            |other: &FlowKey| (other.local.0, other.remote) == (flow.local.0, flow.remote);
+        for (key, mut segment) in self.probes.take_matching(matches) {
+            self.handle_inbound(now, key, segment.as_packet(), device);
         }
     }
 

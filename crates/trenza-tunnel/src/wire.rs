@@ -6,7 +6,7 @@
 //! of the local and of the remote end. A probe's body is empty or a notice, which release 0.5 ignores: a byte with a bit for
 //! each class that no working link carries and a high bit for the first notice, and optionally the index of such a class and a binding's body.
 //! A hub answers the first notice with a datagram for each TCP connection, whose body is a count of the backend's earlier acknowledgment
-//! numbers in a byte, those numbers, and an empty ACK with the backend's latest state.
+//! numbers in a byte, those numbers, and an empty ACK with the backend's latest state. A binding follows for each recent server, with a local port of 0.
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;

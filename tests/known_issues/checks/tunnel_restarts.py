@@ -21,7 +21,7 @@ from relay import Link
 from testbed import Daemon, drop_packets, require_condition
 
 # A sender retransmits 7.4 s and 15 s after its first loss, so this leaves it at least 4 s to wait.
-OUTAGE_S = 9
+OUTAGE_S = 9.5
 TCP_FLAGS_ACK_AND_PUSH = 0x18
 
 
@@ -49,15 +49,17 @@ class FlowTestbed(TunnelTestbed):
     def restart_daemons(
         self, daemons: list[Daemon], signal_number: int, keeps_state: bool = True
     ) -> None:
-        """The daemons end while a segment of each flow waits for the link."""
+        """The daemons end while segments wait for the link. A gateway would deliver the backend's, so its quiet flows send later."""
         self.link.is_blocked, end_time = True, time.monotonic() + OUTAGE_S
-        for flow in self.quiet_flows:
+        for flow in self.quiet_flows[::2]:
             flow.send_message()
         time.sleep(1)
         for daemon in daemons:
             daemon.stop_process(signal_number)
             if not keeps_state:
                 shutil.rmtree(daemon.config["state_directory"])
+        for flow in self.quiet_flows[1::2]:
+            flow.send_message()
         self.link.is_blocked = False
         time.sleep(max(0, end_time - time.monotonic()))
         for daemon in reversed(daemons):

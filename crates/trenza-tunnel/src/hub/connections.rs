@@ -1,4 +1,4 @@
-//! The backend's latest acknowledgment on each of a vehicle's TCP connections, for that vehicle's next process.
+//! A vehicle's TCP connections with the backend's latest acknowledgment, and their servers, for that vehicle's next process.
 //!
 //! Invariant: a connection enters only while its flow is bound, so the backend cannot add one that the vehicle has not used.
 
@@ -16,6 +16,7 @@ use crate::packet::acknowledgment::{Acknowledgment, EarlierNumbers};
 use crate::wire::FormerConnection;
 
 const MAX_ENDED_COUNT: usize = 16;
+const MAX_SERVICE_COUNT: usize = 32;
 
 /// Each connection has its earlier numbers, with their ages.
 type SavedConnection = (FlowKey, Acknowledgment, Vec<(u32, Duration)>);
@@ -24,6 +25,7 @@ type SavedConnection = (FlowKey, Acknowledgment, Vec<(u32, Duration)>);
 pub(super) struct ConnectionsSnapshot {
     open: Vec<SavedConnection>,
     ended: Vec<FlowKey>,
+    services: Vec<FlowKey>,
 }
 
 #[derive(Default)]
@@ -32,11 +34,13 @@ pub(super) struct Connections {
     open: LinkedHashMap<FlowKey, (Acknowledgment, EarlierNumbers)>,
     /// The latest connections that the backend has ended, whose last ACK must not add them again.
     ended: VecDeque<FlowKey>,
+    /// The latest flows to which the vehicle has sent a SYN, with a local port of 0. It may not have saved them yet.
+    services: VecDeque<FlowKey>,
 }
 
 impl Connections {
     pub fn is_empty(&self) -> bool {
-        self.open.is_empty()
+        self.open.is_empty() && self.services.is_empty()
     }
 
     /// Records a `packet` from the backend.
@@ -59,7 +63,30 @@ impl Connections {
         }
     }
 
-    pub fn remove_connection(&mut self, flow: &FlowKey) {
+    /// Records a `packet` from the vehicle.
+    pub fn record_uplink(&mut self, packet: &Packet) {
+        let Some(tcp) = packet
+            .headers
+            .get_tcp()
+            .filter(|tcp| tcp.is_reset || tcp.is_opening)
+        else {
+            return;
+        };
+        let mut flow = packet.get_flow(Direction::Uplink);
+        if tcp.is_reset {
+            return self.remove_connection(&flow);
+        }
+        flow.local.1 = 0;
+        self.services.retain(|other| *other != flow);
+        self.services.truncate(MAX_SERVICE_COUNT - 1);
+        self.services.push_front(flow);
+    }
+
+    pub fn list_services(&self) -> impl Iterator<Item = &FlowKey> {
+        self.services.iter()
+    }
+
+    fn remove_connection(&mut self, flow: &FlowKey) {
         if self.open.remove(flow).is_some() {
             self.ended.truncate(MAX_ENDED_COUNT - 1);
             self.ended.push_front(*flow);
@@ -72,6 +99,7 @@ impl Connections {
         ConnectionsSnapshot {
             open: open.collect(),
             ended: self.ended.iter().copied().collect(),
+            services: self.services.iter().copied().collect(),
         }
     }
 
@@ -85,6 +113,7 @@ impl Connections {
         Self {
             open: open.collect(),
             ended: snapshot.ended.into(),
+            services: snapshot.services.into(),
         }
     }
 

@@ -323,6 +323,11 @@ impl<S: DatagramStream> PeerStreams<S> {
         for connection in connections.filter(|each| claim.has_address(each.flow.local.0)) {
             queue.send_connection(now, &self.paths[queue.class.index()], &connection);
         }
+        for flow in
+            (self.connections.list_services()).filter(|flow| claim.has_address(flow.local.0))
+        {
+            queue.send_binding(now, &self.paths[queue.class.index()], flow);
+        }
     }
 
     fn get_progress_time(&self) -> Instant {

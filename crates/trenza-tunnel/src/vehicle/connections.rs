@@ -46,6 +46,8 @@ enum EntryKind {
         remote: SocketAddr,
         backend: Acknowledgment,
     },
+    /// What remains of the [`LOST_ENTRIES_PERIOD`].
+    Incomplete { remaining_s: u64 },
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -141,7 +143,11 @@ pub(super) struct Connections {
 
 impl Connections {
     /// Returns the connections among `entries`, with the backend's state.
-    pub fn restore_entries(&mut self, entries: &[SavedEntry]) -> Vec<(FlowKey, Acknowledgment)> {
+    pub fn restore_entries(
+        &mut self,
+        now: Instant,
+        entries: &[SavedEntry],
+    ) -> Vec<(FlowKey, Acknowledgment)> {
         let mut connections = Vec::new();
         for entry in entries {
             match entry.0 {
@@ -151,6 +157,9 @@ impl Connections {
                     dscp,
                 } => {
                     insert_entry(&mut self.listeners, (local, remote), dscp);
+                }
+                EntryKind::Incomplete { remaining_s } => {
+                    self.record_lost_entries(now, Duration::from_secs(remaining_s));
                 }
                 EntryKind::Service { local, remote } => {
                     insert_entry(&mut self.services, (local, remote), ());
@@ -176,8 +185,8 @@ impl Connections {
         connections
     }
 
-    pub fn record_lost_entries(&mut self, now: Instant) {
-        self.incomplete_time = now + LOST_ENTRIES_PERIOD;
+    pub fn record_lost_entries(&mut self, now: Instant, max_period: Duration) {
+        (self.incomplete_time, self.scan_time) = (now + LOST_ENTRIES_PERIOD.min(max_period), now);
     }
 
     /// `restored` are the connections of an earlier process on which the backend has not answered yet.
@@ -205,7 +214,13 @@ impl Connections {
                 backend,
             }
         });
-        Vec::from_iter(listeners.chain(services).chain(connections).map(SavedEntry))
+        let remaining_s = (self.incomplete_time - self.scan_time).as_secs();
+        let incomplete = (remaining_s > 0).then_some(EntryKind::Incomplete { remaining_s });
+        let entries = listeners
+            .chain(services)
+            .chain(connections)
+            .chain(incomplete);
+        entries.map(SavedEntry).collect()
     }
 
     /// Sets `has_unsaved_entry` once a connection lasts that `is_feed`, which gets its flow and its DSCP.
@@ -213,7 +228,9 @@ impl Connections {
         if now < self.scan_time {
             return;
         }
-        self.scan_time = now + SCAN_INTERVAL;
+        let previous_time = std::mem::replace(&mut self.scan_time, now + SCAN_INTERVAL);
+        self.has_unsaved_entry |=
+            previous_time < self.incomplete_time && self.incomplete_time <= self.scan_time;
         for (flow, connection) in self.answered.iter_mut().rev().take(MAX_RESTORED_COUNT) {
             let mut states = connection.acknowledgments.into_iter().flatten();
             if connection.is_open() && states.any(|state| is_feed(flow, state.dscp)) {
@@ -352,7 +369,7 @@ impl Connections {
         }
     }
 
-    fn insert_service(&mut self, flow: &FlowKey) {
+    pub fn insert_service(&mut self, flow: &FlowKey) {
         let key = (flow.local.0, flow.remote.into());
         self.has_unsaved_entry |= !self.services.contains_key(&key);
         insert_entry(&mut self.services, key, ());

@@ -86,17 +86,21 @@ impl Probes {
             refused.for_each(|held| held.probe_index = None);
         }
         match is_answer {
-            true => self.take_flow(flow),
+            true => self.take_matching(|other| *other == flow),
             false => Vec::new(),
         }
     }
 
-    pub fn take_flow(&mut self, flow: FlowKey) -> Vec<(StreamKey, OwnedPacket)> {
-        if self.held.iter().all(|held| held.flow != flow) {
+    /// Returns the segments whose flows `match`.
+    pub fn take_matching(
+        &mut self,
+        matches: impl Fn(&FlowKey) -> bool,
+    ) -> Vec<(StreamKey, OwnedPacket)> {
+        if !self.held.iter().any(|held| matches(&held.flow)) {
             return Vec::new();
         }
         let (matching, others): (VecDeque<_>, _) =
-            (self.held.drain(..)).partition(|held| held.flow == flow);
+            (self.held.drain(..)).partition(|held| matches(&held.flow));
         self.held = others;
         self.held_bytes -= matching.iter().map(|held| held.length).sum::<usize>();
         Vec::from_iter(matching.into_iter().map(|held| (held.stream, held.packet)))

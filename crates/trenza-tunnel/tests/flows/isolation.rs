@@ -299,6 +299,17 @@ fn a_segment_of_an_unknown_connection_passes_only_once_the_device_has_confirmed_
 }
 
 #[test]
+fn a_connection_that_has_only_opened_survives_a_crash_before_its_server_is_saved() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(40000, 443));
+    testbed.send_uplink(&ends.build_syn());
+    testbed.restart_with_entries(build_vehicle_options(), Some(&[]));
+    let segment = ends.reverse().build_segment(1, b"greeting");
+    assert_eq!(testbed.send_downlink(&segment).len(), 1, "expected a probe");
+    testbed.send_uplink(&ends.build_segment(1, b""));
+    assert_eq!(testbed.vehicle_device.take_packets(), [segment]);
+}
+
+#[test]
 fn a_scan_with_data_reaches_no_device_and_gets_no_answer() {
     for hosts in list_hosts() {
         let testbed = &mut Testbed::new();
@@ -314,8 +325,11 @@ fn a_scan_with_data_reaches_no_device_and_gets_no_answer() {
             other_device.downlink(23, 443),
             other_server.downlink(23, 443),
         ];
-        // The third scan follows the loss of the saved entries.
-        for (round, is_probed) in [false, false, true, false].into_iter().enumerate() {
+        // The third and the fourth scan follow the loss of the saved entries.
+        for (round, is_probed) in [false, false, true, true, false, false]
+            .into_iter()
+            .enumerate()
+        {
             for ends in scanned {
                 let probes = testbed.send_downlink(&ends.build_segment(7, b"scan"));
                 assert_eq!(probes.len(), usize::from(is_probed), "{round} {ends:?}");
@@ -328,7 +342,7 @@ fn a_scan_with_data_reaches_no_device_and_gets_no_answer() {
             testbed.advance(Duration::from_secs(2));
             assert!(testbed.vehicle_device.take_packets().is_empty());
             match round {
-                0 => testbed.crash_vehicle(),
+                0 | 2 | 4 => testbed.crash_vehicle(),
                 1 => testbed.restart_with_entries(build_vehicle_options(), None),
                 _ => testbed.advance(Duration::from_hours(3)),
             }

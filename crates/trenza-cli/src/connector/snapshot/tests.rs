@@ -106,7 +106,7 @@ fn create_tunnel_snapshot() -> Value {
     let peer = json!({
         "streams": [[{"session": ([11; 16]), "number": 1}, queue, [flow]]], "rtt": age, "stalled_classes": 2,
         "stalled_flows": [[flow, 1]], "wait_duration": age, "waiting": segments,
-        "connections": {"open": [[flow, backend, [[69, age]]]], "ended": [flow]},
+        "connections": {"open": [[flow, backend, [[69, age]]]], "ended": [flow], "services": [flow]},
         "introductions": {"flows": [[flow, age, age]], "refill_duration": age},
     });
     json!({
@@ -123,7 +123,7 @@ fn create_tunnel_snapshot() -> Value {
 fn the_encoding_changes_only_with_the_format_version() {
     let bytes = create_snapshot().encode().unwrap();
     let digest = hex::encode(&Sha256::digest(&bytes)[..8]);
-    assert_eq!((FORMAT_VERSION, digest.as_str()), (4, "d20e1fcb7a343b79"));
+    assert_eq!((FORMAT_VERSION, digest.as_str()), (4, "0c7f5139b5f82503"));
     assert_eq!(Snapshot::decode(&bytes).unwrap().encode().unwrap(), bytes);
 }
 
