@@ -1,7 +1,7 @@
 """Checks of what a gateway concludes about its connectors."""
 
 import pytest
-from entries import create_check, create_regression, run_entry
+from entries import create_regression, run_entry
 
 ENTRIES = [
     create_regression("forwarding.check_connector_behind_rejecting_filter"),
@@ -16,11 +16,8 @@ ENTRIES = [
     create_regression("connectors.check_feed_at_return_of_backend_network"),
     create_regression("connectors.check_feed_at_gateway_start_without_backend_network"),
     create_regression("connectors.check_restart_of_only_gateway_that_lists_connector"),
-    create_check(
-        "connectors.check_agent_restart_with_change_of_connector",
-        "only the connector that gets a session request learns of the restart",
-        strict=True,
-    ),
+    create_regression("connectors.check_agent_restart_with_change_of_connector"),
+    create_regression("connectors.check_second_agent_on_another_connector"),
 ]
 
 

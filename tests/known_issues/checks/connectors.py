@@ -286,3 +286,21 @@ def check_agent_restart_with_change_of_connector(has_trigger: bool) -> None:
     agent.start_process()
     _next_connection = testbed.open_connection(SERVICE)
     assert select.select([service_socket], [], [], 30)[0], "the service got no reset"
+
+
+def check_second_agent_on_another_connector(has_trigger: bool) -> None:
+    """The start of an agent with the same certificate resets no connection of a live one at another connector."""
+    testbed = Testbed([SERVICE], connector_count=2)
+    testbed.start_agent()
+    _first_connection = testbed.open_connection(SERVICE)
+    preferred = find_active_connector(testbed)
+    preferred.stop_process()
+    time.sleep(3)
+    vehicle_socket, service_socket = testbed.open_connection(SERVICE)
+    preferred.start_process()
+    time.sleep(3)
+    testbed.start_agent([Link(30)], "agent-0" if has_trigger else None)
+    assert not select.select([vehicle_socket, service_socket], [], [], 10)[0], "a reset"
+    vehicle_socket.sendall(b"sample")
+    service_socket.settimeout(30)
+    assert service_socket.recv(100) == b"sample"

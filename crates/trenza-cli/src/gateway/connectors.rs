@@ -3,6 +3,7 @@
 mod confirmation;
 mod connector;
 mod dialer;
+mod first_request;
 mod instance_history;
 mod liveness;
 mod monitor;
@@ -30,6 +31,7 @@ use trenza_wire::status::{RemoteConnectorStatus, ServiceStatus};
 use self::connector::{Connector, check_for_refusal};
 pub use self::dialer::DialSettings;
 use self::dialer::Traffic;
+use self::first_request::FirstRequest;
 pub use self::instance_history::InstanceHistory;
 use self::plain_udp::ReplyExpiry;
 pub use self::plain_udp::UdpFlowRoutes;
@@ -151,17 +153,27 @@ impl ConnectorServices {
             (self.find_target(&header.request)).context(Refusal::UnknownService)?;
         let is_plain = !header.request.is_resumable();
         if let Request::Session { index, .. } = header.request {
+            let first_request = FirstRequest::new(&header);
             // Boxed so that the task of an open stream keeps no room for it.
             let (connector, mut relayed) =
                 Box::pin(self.open_stream(&service, vehicle, header, Traffic::Resumable, stream))
                     .await?;
             let (name, counters) = (service.config.name.clone(), Arc::clone(&service.counters));
+            let repetition = match first_request {
+                Some(request) => {
+                    let others = service.list_other_processes(&connector);
+                    Box::pin(request.relay_frame(stream, &mut relayed, others, &counters)).await
+                }
+                None => None,
+            };
             drop(service);
             // The end of this stream makes the agent ask for a session again.
             let result = tokio::select! {
                 result = pipe::join_streams(stream, &mut relayed, &counters, None, false) => result,
                 // The session's open streams stay on `connector`.
                 () = self.wait_for_better_connector(&name, vehicle, &connector, index) => Ok(()),
+                // This branch never matches, so its end leaves the others running.
+                Some(never) = async { repetition?.await; None } => never,
             };
             check_for_refusal(vehicle, connector.address(), &result);
             return result;

@@ -131,6 +131,20 @@ impl ConnectorService {
         })
     }
 
+    /// One address of each connected process but that of `selected`, whether it is still listed or not.
+    pub fn list_other_processes(&self, selected: &Connector) -> Vec<Arc<Connector>> {
+        let (mut connectors, mut instances) = (self.list_current_and_previous(), Vec::new());
+        instances.extend(selected.find_running_instance());
+        connectors.sort_by_key(|connector| connector.is_silent());
+        connectors.retain(|connector| {
+            let instance =
+                (connector.find_running_instance()).filter(|each| !instances.contains(each));
+            instances.extend(instance);
+            instance.is_some()
+        });
+        connectors
+    }
+
     /// The connector that has the stop record of `instance`. The error says whether one may still come.
     pub fn find_successor(&self, instance: InstanceId) -> Result<Arc<Connector>, Refusal> {
         let connectors = self.list_current_and_previous();
