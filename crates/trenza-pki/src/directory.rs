@@ -150,7 +150,9 @@ impl AuthorityDirectory {
         let issued = root.issue_intermediate(period)?;
         let list = Authority::from_pem(&issued.certificate_pem, &issued.private_key_pem)?
             .sign_revocation_list(None, &[])?;
-        let lists = encode_revocation_lists(&read_lists(&self.get_list_path())?) + &list;
+        let lists = encode_revocation_lists(&read_lists(&self.get_list_path())?)
+            + &list
+            + &self.encode_list_signers()?;
         change.stage_file(self.get_list_path(), &lists, PUBLIC_MODE)?;
         let directory = self.path.join(INTERMEDIATE_DIRECTORY);
         create_directory(&directory)?;

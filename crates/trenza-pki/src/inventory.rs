@@ -113,11 +113,6 @@ impl RevokedSet {
         })))
     }
 
-    /// The first generation of `name` that `authority` has not revoked.
-    pub fn get_min_generation(&self, authority: &CertificateDer<'_>, name: &str) -> u64 {
-        (self.select_bars(std::slice::from_ref(authority))).get_min_generation(name)
-    }
-
     /// Whether an authority of the chain of `identity` has revoked `lineage`.
     fn revokes_lineage(&self, identity: &PeerIdentity, lineage: &Lineage) -> bool {
         let parsed = (identity.certificates.iter()).flat_map(|der| X509Certificate::from_der(der));

@@ -26,7 +26,7 @@ pub(crate) struct Signers {
     pub intermediates: Vec<(PathBuf, Authority)>,
     /// Those of a replaced root. They only revoke.
     pub earlier_intermediates: Vec<Authority>,
-    /// Those whose keys a restore has lost, as gateways have shown them.
+    /// Those whose keys a restore has lost, as gateways have shown them, and those of another root in `ca.crl`.
     pub lost_intermediates: Vec<CertificateDer<'static>>,
 }
 
@@ -72,11 +72,6 @@ impl Signers {
         intermediates.sort_by_cached_key(|(_, authority)| {
             PeerIdentity::new(vec![authority.certificate().clone()]).find_not_before()
         });
-        lost_intermediates.retain(|lost| {
-            intermediates
-                .iter()
-                .all(|(_, each)| each.certificate() != lost)
-        });
         // During a replacement, the file has two roots. The key decides, or else the newest intermediate authority.
         let key = root_key.as_ref().ok().filter(|_| anchors.len() > 1);
         let has_key = |anchor: &CertificateDer<'_>| {
@@ -88,6 +83,21 @@ impl Signers {
             (anchors.iter()).position(|anchor| is_issuer(anchor, newest.certificate()))
         });
         anchors[..=root_index.unwrap_or(0)].rotate_right(1);
+        // Nodes take a list that was appended from the other root's directory only with its signer.
+        if anchors.len() > 1 {
+            for certificate in read_certificates(&directory.join("ca.crl")).unwrap_or_default() {
+                if (anchors[1..].iter()).any(|anchor| is_issuer(anchor, &certificate))
+                    && !lost_intermediates.contains(&certificate)
+                {
+                    lost_intermediates.push(certificate);
+                }
+            }
+        }
+        lost_intermediates.retain(|lost| {
+            intermediates
+                .iter()
+                .all(|(_, each)| each.certificate() != lost)
+        });
         let earlier =
             intermediates.extract_if(.., |(_, each)| !is_issuer(&anchors[0], each.certificate()));
         Ok(Self {

@@ -122,11 +122,14 @@ impl AuthorityDirectory {
     }
 
     pub(super) fn stage_lists(&self, change: &mut Change, lists: &Lists) -> Result<(), Error> {
-        change.stage_file(
-            self.get_list_path(),
-            &encode_revocation_lists(lists),
-            PUBLIC_MODE,
-        )
+        let text = encode_revocation_lists(lists) + &self.encode_list_signers()?;
+        change.stage_file(self.get_list_path(), &text, PUBLIC_MODE)
+    }
+
+    /// What follows the lists in their file, so that another directory can distribute them.
+    pub(super) fn encode_list_signers(&self) -> Result<String, Error> {
+        let certificates = self.load_signers()?.list_intermediate_certificates();
+        Ok(encode_pem_sections("CERTIFICATE", &certificates))
     }
 
     /// Replaces the lists of `authority` among `lists` with a new first one that also has `certificates`.

@@ -77,9 +77,12 @@ impl AuthorityDirectory {
         let signers = self.load_signers()?;
         // The commands for both authorities follow each other, in either order.
         let min_generation = max_generation.saturating_sub(MAX_COMMAND_INTERVAL_US);
-        let has_other_authority = (signers.anchors[1..].iter()).any(|each| {
-            trenza_proto::tls::is_self_signed(each)
-                && revoked.get_min_generation(each, name) < min_generation
+        let has_other_authority = (signers.anchors[1..].iter()).any(|root| {
+            let mut authorities = signers.list_intermediate_certificates();
+            authorities.retain(|each| is_issuer(root, each) && !revoked.lists_certificate(each));
+            authorities.push(root.clone());
+            trenza_proto::tls::is_self_signed(root)
+                && revoked.select_bars(&authorities).get_min_generation(name) < min_generation
         });
         if lacks_record && signers.is_root_offline() && !revocation.needs_root_key() {
             revocation.warning = Some(Error::UnrecordedWithOfflineRoot(name.to_owned()));

@@ -56,6 +56,15 @@ pub enum ClientError {
     Request(#[from] rcgen::Error),
 }
 
+impl ClientError {
+    /// Whether this client's lists revoke the server's chain.
+    pub fn is_server_revoked(&self) -> bool {
+        let expected = rustls::Error::from(rustls::CertificateError::Revoked);
+        matches!(self, Self::Handshake(error)
+            if error.get_ref().and_then(|inner| inner.downcast_ref()) == Some(&expected))
+    }
+}
+
 /// A vehicle's new private key.
 pub struct VehicleKey(KeyPair);
 

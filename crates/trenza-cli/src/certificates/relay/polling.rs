@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{info, warn};
+use tracing::{debug, info, warn};
 use trenza::{CLOSE_CODE_UNAUTHORIZED, Connection, Credentials, Endpoint, PeerVerifier};
 use trenza_pki::est::{Bulletin, Client, ClientError};
-use trenza_proto::tls::RevocationBundle;
+use trenza_proto::tls::{RevocationBundle, is_self_signed};
 
 use super::{Relay, Start, connect};
 use crate::config::HostPort;
@@ -164,6 +164,12 @@ impl Relay {
             let result = poll.await;
             self.record_result(&address, &endpoint, result.as_ref().err());
             first_result.take();
+            let client_error = result.as_ref().err().and_then(|error| error.downcast_ref());
+            if client_error.is_some_and(ClientError::is_server_revoked)
+                && let Err(error) = self.exchange_with_revoked_server(&address, &own).await
+            {
+                debug!(%address, error = format!("{error:#}"), "cannot exchange lists with the revoked certificate_server");
+            }
             if let Ok(Some(served)) = result
                 && let Err(error) = self
                     .send_missing_lists(&address, &own, verifier, served)
@@ -174,6 +180,31 @@ impl Relay {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// A server that was restored from before its intermediate authority's revocation must learn of that.
+    /// Lists are public and signed, so its peer need not trust it, and takes only those that a root has signed.
+    async fn exchange_with_revoked_server(
+        &self,
+        address: &HostPort,
+        own: &Credentials,
+    ) -> Result<()> {
+        let verifier = PeerVerifier::new(&Credentials {
+            revocation_lists: Vec::new(),
+            ..own.clone()
+        })?;
+        let bulletin = fetch_bulletin(address, own, verifier.clone(), &mut String::new()).await?;
+        let served =
+            RevocationBundle::from_pem(bulletin.unwrap_or_default().revocations.as_bytes())?;
+        let roots =
+            Vec::from_iter((own.authorities.iter().filter(|each| is_self_signed(each))).cloned());
+        let unverified = RevocationBundle {
+            intermediates: Vec::new(),
+            lists: served.lists.clone(),
+        };
+        self.add_bundle(RevocationBundle::default().merge(&unverified, &roots))
+            .await?;
+        (self.send_missing_lists(address, own, verifier, served)).await
     }
 
     async fn send_missing_lists(

@@ -137,6 +137,81 @@ fn a_restored_token_enrols_no_second_key() {
 }
 
 #[test]
+fn a_server_from_before_its_intermediates_revocation_learns_of_it_and_still_revokes() {
+    let mut testbed = create_direct_fleet(1);
+    take_root_offline(&testbed);
+    copy_directory(&testbed, "pki", "backup");
+    let mut paths = std::fs::read_dir(testbed.directory().join("pki/intermediates")).unwrap();
+    let path = paths.next().unwrap().unwrap().path();
+    run_cert(
+        &testbed,
+        &format!(
+            "revoke --certificate {} --root-key root.key",
+            path.display()
+        ),
+    );
+    run_cert(&testbed, "intermediate --root-key root.key");
+    let server = start_server(&testbed);
+    testbed.start().unwrap();
+    wait_for_status(&testbed.gateways[0], "/credentials/revoked_count", 1);
+    let connection = testbed.connect(0, Service::Monitor).unwrap();
+    drop(server);
+    copy_directory(&testbed, "backup", "pki");
+    let token = run_cert(&testbed, "token --name van");
+    let _server = start_server(&testbed);
+    let intermediates_path = testbed.directory().join("pki/intermediates");
+    wait_until("the lost intermediate authority", || {
+        std::fs::read_dir(&intermediates_path)
+            .unwrap()
+            .flatten()
+            .any(|entry| entry.path().extension() == Some("crt".as_ref()))
+    });
+    run_cert(&testbed, "revoke --name ambulance-001 --root-key root.key");
+    assert_read_reset(&connection.server);
+    let mut enrol = create_enrol_command(&mut testbed, token.as_bytes());
+    assert!(!enrol.output().unwrap().status.success());
+    run_cert(&testbed, "intermediate --root-key root.key");
+    wait_until("an enrolment", || enrol.output().unwrap().status.success());
+    wait_until("a poll", || {
+        get_status(&testbed.gateways[0])["credentials"]["certificate_server"]["last_error"]
+            .is_null()
+    });
+}
+
+#[test]
+fn the_server_of_a_new_authority_distributes_the_appended_list_of_the_old_intermediate() {
+    let mut testbed = create_direct_fleet(1);
+    take_root_offline(&testbed);
+    run_cert(&testbed, "issue --role vehicle --name van");
+    let tls = toml::toml! { tls = { certificate = "old/van.pem", private_key = "old/van.key" } };
+    testbed.agents[0].merge_config(tls).unwrap();
+    run_cert(&testbed, "init --directory new");
+    let directory = testbed.directory().to_owned();
+    let run_script = |script| {
+        run_successfully(
+            Command::new("sh")
+                .args(["-ec", script])
+                .current_dir(&directory),
+        )
+    };
+    run_script(
+        "mv pki old; mv new pki; cat old/ca.pem >> pki/ca.pem; cat old/ca.crl >> pki/ca.crl; cp old/gateway.test.* pki",
+    );
+    let _server = start_server(&testbed);
+    testbed.start().unwrap();
+    let connection = testbed.connect(0, Service::Monitor).unwrap();
+    run_cert(&testbed, "revoke --directory old --name van");
+    let list = read_files(&testbed, &["pki/ca.crl", "old/ca.crl"]);
+    replace_file(&testbed, "pki/ca.crl", &list);
+    // This rewrites the file, and must not warn of the other authority.
+    let output = create_cert_command(&testbed, "revoke --name van --unrecorded")
+        .output()
+        .unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    assert_read_reset(&connection.server);
+}
+
+#[test]
 fn a_revoked_name_does_not_renew_into_a_new_authority() {
     let mut testbed = create_direct_fleet(1);
     replace_certificate(&testbed, SystemTime::now() + 9 * DAY);
@@ -232,7 +307,7 @@ fn a_revocation_asks_for_the_root_after_a_restore_has_lost_an_intermediate_autho
     let _server = start_server(&testbed);
     wait_until("the lost authority's list", || {
         read_files(&testbed, &["pki/ca.crl"])
-            .matches("BEGIN")
+            .matches("BEGIN X509 CRL")
             .count()
             == 3
     });
