@@ -47,8 +47,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is overloaded. Add a node."
+      # A vehicle drops messages while it is unreachable, so the count is compared with the last one from before
+      # any gap. After a restart, an equal count is of other messages.
       - alert: TrenzaMessagesDropped
-        expr: increase(trenza_service_dropped_messages_total[10m]) > 0
+        expr: >-
+          increase(trenza_service_dropped_messages_total[10m]) > 0
+          or (trenza_service_dropped_messages_total > 0 unless trenza_service_dropped_messages_total
+            == last_over_time(trenza_service_dropped_messages_total[2h] offset 10m))
+          or (trenza_service_dropped_messages_total > 0 and on (job, instance)
+            trenza_agent_instance != last_over_time(trenza_agent_instance[2h] offset 10m))
         for: 0s
         labels: { severity: warning }
         annotations:
@@ -78,7 +85,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps events only in memory."
       - alert: TrenzaCertificateExpiring
-        expr: trenza_certificate_remaining_seconds < 30 * 86400 or trenza_certificate_expiring_peers > 0
+        expr: (trenza_certificate_remaining_seconds < 30 * 86400 unless trenza_certificate_expires_soon == 0) or trenza_certificate_expiring_peers > 0
         for: 1h
         labels: { severity: warning }
         annotations:

@@ -3,6 +3,7 @@
 
 use std::borrow::Borrow;
 use std::fmt;
+use std::sync::LazyLock;
 
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -48,6 +49,7 @@ const REALTIME: &[Definition<RealtimeStatus>] = &[
 #[rustfmt::skip]
 const CREDENTIALS: &[Definition<CredentialStatus>] = &[
     ("certificate_remaining_seconds", Gauge, "Time until this process's certificate expires", |c| c.expires_in_s as f64),
+    ("certificate_expires_soon", Gauge, "1 if that is within 30 days, and its automatic renewal is overdue or absent", |c| c.expires_soon.into()),
     ("certificate_expiring_peers", Gauge, "Connected peers whose certificates expire soon", |c| c.expiring_peer_count as f64),
     ("certificate_refusals", Counter, "Handshakes in which a client's certificate was refused", |c| c.refusal_count as f64),
     ("certificate_revocations", Gauge, "Certificates in the revocation lists in force", |c| c.revoked_count as f64),
@@ -77,6 +79,9 @@ const TRAFFIC: &[Definition<Traffic>] = &[
     ("service_received_bytes", Counter, "Payload received from the tunnel", |t| t.received_bytes as f64),
     ("service_dropped_datagrams", Counter, "Datagrams given up", |t| t.dropped_datagram_count as f64),
 ];
+#[rustfmt::skip]
+const INSTANCE: &[Definition<u32>] = &[("agent_instance", Gauge, "A random number for each process, which shows a restart between two scrapes", |id| *id as f64)];
+
 #[rustfmt::skip]
 const DROPPED_MESSAGES: &[Definition<u64>] = &[("service_dropped_messages", Counter, "TCP messages given up after their sender had closed", |n| *n as f64)];
 
@@ -216,6 +221,8 @@ struct MetricWriter<'a>(DescriptorEncoder<'a>);
 
 impl MetricWriter<'_> {
     fn write_agent(&mut self, agent: &AgentStatus) -> fmt::Result {
+        static INSTANCE_ID: LazyLock<u32> = LazyLock::new(rand::random);
+        self.write_unlabelled(INSTANCE, &INSTANCE_ID)?;
         self.write_unlabelled(REALTIME, &agent.realtime)?;
         self.write_unlabelled(EVENT_STORE, &agent.event_store_error)?;
         let links = agent.links.iter();

@@ -54,8 +54,8 @@ pub struct Entries(Mutex<HashMap<Box<OsStr>, Box<Entry>>>);
 impl Entries {
     pub fn get_status(&self) -> SpoolStatus {
         let entries = self.0.lock().unwrap();
-        let failed_entries =
-            (entries.values()).filter(|entry| matches!(entry.state, EntryState::Failed { .. }));
+        // Also during the next attempt, which can last longer than the delay before it.
+        let failed_entries = (entries.values()).filter(|entry| entry.last_failure_time.is_some());
         let sizes = entries.values().map(|entry| entry.fingerprint.size);
         SpoolStatus {
             pending_count: entries.len(),
@@ -143,6 +143,29 @@ impl Entries {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_failed_file_counts_as_failed_until_it_is_saved_or_changed() {
+        let (entries, name) = (Entries::default(), OsStr::new("scan"));
+        entries.record_file(name, Fingerprint::default());
+        let retry_time = Instant::now();
+        for state in [
+            EntryState::Failed { retry_time },
+            EntryState::Uploading,
+            EntryState::Waiting,
+        ] {
+            entries.set_state(name, state);
+            assert_eq!(entries.get_status().failed_count, 1);
+        }
+        entries.record_file(
+            name,
+            Fingerprint {
+                size: 1,
+                ..Fingerprint::default()
+            },
+        );
+        assert_eq!(entries.get_status().failed_count, 0);
+    }
 
     #[test]
     fn a_failed_file_competes_for_a_slot_again() {

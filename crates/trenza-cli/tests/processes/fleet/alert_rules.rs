@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::process::Command;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 /// The value of each series of one process. It is empty if the process does not answer.
 pub type Scrape = BTreeMap<String, f64>;
@@ -35,6 +35,15 @@ pub fn check_alerts(before: &[Scrape], after: &[Scrape], expected: &[&str]) -> R
             add_series(series, before.get(series), after.get(series));
         }
     }
+    check_series(input_series, 0, expected)
+}
+
+/// Whether exactly the `expected` alerts fire within 70 minutes from `start_min`. `input_series` have one value a minute.
+pub fn check_series(
+    input_series: Vec<Value>,
+    start_min: u32,
+    expected: &[&str],
+) -> Result<(), String> {
     let samples = (expected.iter())
         .map(|name| json!({"labels": format!(r#"{{alertname="Trenza{name}"}}"#), "value": 1}));
     let test = json!({
@@ -42,7 +51,7 @@ pub fn check_alerts(before: &[Scrape], after: &[Scrape], expected: &[&str]) -> R
         "evaluation_interval": "1m",
         "tests": [{"interval": "1m", "input_series": input_series, "promql_expr_test": [{
             "expr": r#"group by (alertname) (count_over_time(ALERTS{alertstate="firing"}[70m]))"#,
-            "eval_time": "70m",
+            "eval_time": format!("{}m", start_min + 70),
             "exp_samples": Vec::from_iter(samples),
         }]}],
     });
