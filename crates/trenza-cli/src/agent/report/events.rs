@@ -27,7 +27,7 @@ use self::age_levels::AgeLevels;
 use self::changes::ChangeFilter;
 use self::clock::{EventClock, read_boot_time_ms};
 pub use self::stalls::{Cause, FeedMeasurement};
-use self::stalls::{StallTracker, close_inherited_stall};
+use self::stalls::{StallTracker, close_inherited_stall, find_earlier_resumption};
 use crate::agent::Agent;
 
 /// A backup link counts as in use for this time after it has carried the feed, which has pauses.
@@ -294,10 +294,15 @@ impl Agent {
         let events = recorder.list_events().await.events;
         let start_ms = recorder.create_event(start_ms, EventKind::Unknown).time_ms;
         let own_id = recorder.state.lock().unwrap().stalls.get_open_id();
-        let inherited = events.into_iter().filter(|event| Some(event.id) != own_id);
-        for event in
-            inherited.filter_map(|event| close_inherited_stall(event, start_ms, resumption))
-        {
+        let is_inherited = |event: &&Event| {
+            Some(event.id) != own_id && event.get_stall().is_some_and(|stall| !stall.has_ended)
+        };
+        let close_stall = |event: &Event| {
+            let earlier = find_earlier_resumption(&events, event.get_end_ms()..start_ms);
+            let (start_ms, resumption) = earlier.unwrap_or((start_ms, resumption));
+            close_inherited_stall(event.clone(), start_ms, resumption)
+        };
+        for event in events.iter().filter(is_inherited).filter_map(close_stall) {
             if event.get_end_ms() > event.time_ms {
                 log_event(&event);
             }

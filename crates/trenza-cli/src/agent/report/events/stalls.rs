@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use trenza_wire::status::{
-    Event, EventKind, PARKED_DURATION_MS, Resumption, StallCause, StallEvent,
+    AgentState, Event, EventKind, PARKED_DURATION_MS, Resumption, StallCause, StallEvent,
 };
 
 /// A condition that lasts this long is a cause even if another lasts longer. The detection of a link's
@@ -196,6 +196,41 @@ fn to_ms(duration: Duration) -> i64 {
     duration.as_millis() as i64
 }
 
+/// The start and the resumption of the first process that has had a timely feed within `period_ms`, by the
+/// sorted `events`. One of release 0.5 does not see the stalls of later releases, and leaves them open.
+pub fn find_earlier_resumption(
+    events: &[Event],
+    period_ms: Range<i64>,
+) -> Option<(i64, Resumption)> {
+    let mut start_ms = None;
+    for event in events
+        .iter()
+        .filter(|event| period_ms.contains(&event.time_ms))
+    {
+        match (&event.kind, start_ms) {
+            (
+                EventKind::Agent {
+                    state: AgentState::Started,
+                },
+                _,
+            ) => start_ms = Some(event.time_ms),
+            (
+                EventKind::Feed {
+                    max_age_ms: Some(_),
+                },
+                Some(start_ms),
+            ) => {
+                return Some((
+                    start_ms,
+                    Resumption::UptimeMs(event.time_ms.abs_diff(start_ms)),
+                ));
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
 /// Ends `event` if it is an open stall. It has lasted until the `resumption` of the process that started
 /// at `start_ms`, unless the feed has not returned or the vehicle was parked in between.
 pub fn close_inherited_stall(
@@ -281,6 +316,26 @@ mod tests {
             }
             assert_eq!(ended, expected, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn an_inherited_stall_ends_with_the_first_process_that_had_the_feed() {
+        let started = EventKind::Agent {
+            state: AgentState::Started,
+        };
+        let feed = EventKind::Feed {
+            max_age_ms: Some(500),
+        };
+        let kinds = [&started, &feed, &started, &started, &feed, &started, &feed];
+        let events = Vec::from_iter((0..).zip(kinds).map(|(index, kind)| Event {
+            id: index,
+            time_ms: index * 1000,
+            notes: Default::default(),
+            kind: kind.clone(),
+        }));
+        let expected = Some((3000, Resumption::UptimeMs(1000)));
+        assert_eq!(find_earlier_resumption(&events, 500..9000), expected);
+        assert_eq!(find_earlier_resumption(&events, 500..3500), None);
     }
 
     #[test]
