@@ -115,8 +115,8 @@ impl Adoption<'_> {
             let path = fs_err::canonicalize(self.path)?;
             bail!(
                 "only root can write to {entry:?}, and the gateway runs as user {uid}: if this \
-                 directory is the store, run `chown -R --from=0 {uid}:{gid} '{}'`, and then this \
-                 command again",
+                 directory is the store, run `find '{}' -xdev -user 0 '(' -type d -o -links 1 ')' \
+                 -execdir chown -h {uid}:{gid} {{}} +`, and then this command again",
                 path.to_string_lossy().replace('\'', r"'\''")
             );
         }

@@ -33,8 +33,10 @@ pub fn find_entry_of_root(root: &RootDirectory) -> io::Result<Option<PathBuf>> {
         let Some((metadata, entry)) = ignore_not_found(result.map_err(io::Error::from))? else {
             continue;
         };
+        // Such a file may be outside the store too, so the remedy leaves it to root.
+        let has_other_link = !metadata.is_dir() && metadata.nlink() > 1;
         // The group's bits also bound what an ACL grants.
-        if metadata.uid() == 0 && metadata.mode() & 0o022 == 0 {
+        if metadata.uid() == 0 && metadata.mode() & 0o022 == 0 && !has_other_link {
             return Ok(entry.path().strip_prefix(&root_path).ok().map(Into::into));
         }
     }

@@ -135,7 +135,8 @@ fn adopt_refuses_a_restore_that_belongs_to_root_until_its_remedy_has_run() {
         run_store_command(&testbed.gateways[0], "adopt");
         let script = format!(
             "set -e; umask 022; system=$PWD/system; cd home/data; mv uploads original; cp -r original uploads; cd uploads
-            mkdir ambulance-001 lost+found; touch ambulance-001/report; ln -s $system link; {restore}"
+            mkdir ambulance-001 lost+found; touch ambulance-001/report; ln -s $system link
+            ln $system/passwd ambulance-001/hard-link; {restore}"
         );
         run_shell(&testbed, &script);
         let system_description = describe_system_directory(&testbed);
@@ -152,7 +153,8 @@ fn adopt_refuses_a_restore_that_belongs_to_root_until_its_remedy_has_run() {
 
         run_shell(&testbed, message.split('`').nth(1).unwrap());
         run_store_command(&testbed.gateways[0], "adopt");
-        run_shell(&testbed, "! find home -user 0 | grep .");
+        let script = "test $(find home -user 0) = home/data/uploads/ambulance-001/hard-link";
+        run_shell(&testbed, script);
         assert_eq!(describe_system_directory(&testbed), system_description);
     });
 }
