@@ -33,6 +33,9 @@ One run each, at 1 Mbit/s with 1% loss. Each vehicle also had a feed, and sent a
 | 4.1 MB at 140 kbit/s, one connector | 245 s | 1, counted | The 119 of the last 2 minutes were reset. Short `realtime` messages arrived |
 | 2 MB, with an agent, a gateway or a connector of release 0.5 | 5 s | 1, counted | 5.7 s |
 
+A script then stopped and restarted random gateways and connectors for 200 s, under messages of up to 2.5 MB from three vehicles, on their hosts or their LANs. In four runs each, 48 of 4,965 messages were lost before, and none of 5,719 now.
+The only connector's stops took up to 124 s there, since it kept taking new long messages, and those of one of two up to 37 s.
+
 **Cost.** One short stream for each message of over 4 KiB that takes over 1 s, and another each minute. A stop can take 4 minutes. Until then, the only gateway of a direct service takes only feeds, as during its drain.
 A client on the LAN that sends as fast as it can delays a stop until it has sent 16 MiB. A container runtime kills the process at its own timeout, which acts as a crash.
 
