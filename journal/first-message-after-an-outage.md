@@ -14,7 +14,7 @@ The stall ends with any connection's first answer, so the next message took the 
 | End the session as soon as the stall is seen | Every forward of the fleet would send a request just as the feeds catch up. Not built |
 | **Record the stall, and confirm when a connection needs it** | Chosen |
 
-**Cost.** A forward's first connection after a stall waits one round trip through a connector, and two for a direct service. A stall of under 250 ms can go unrecorded; a crash in it counts as one with the message in transit.
+**Cost.** A forward's first connection after a stall waits one round trip. For a direct service that was two, which [passed the bound](direct-alarms-waited-for-a-confirmation.md). A stall of under 250 ms can go unrecorded; a crash in it counts as one with the message in transit.
 
 **Tests.** `first_messages_after_unseen_gateway_crash` and `first_messages_after_unseen_site_crash`. Each lost 6 or 7 of 60 messages without the fix.
 

@@ -45,6 +45,22 @@ pub enum Outcome {
     Unknown,
 }
 
+impl Dialer {
+    /// Waits for one round trip to the gateway of the connection `id`, or for that connection's end or replacement.
+    pub async fn confirm_gateway(&self, id: u64) {
+        let Some(lease) = (self.current.borrow().clone()).filter(|each| each.connection.id() == id)
+        else {
+            return;
+        };
+        // The gateway answers a repeated request, and ignores its token.
+        let search = lease.get_record_search();
+        tokio::select! {
+            () = search.identify_connection(&lease.connection) => {}
+            () = self.wait_for_replacement(&lease) => {}
+        }
+    }
+}
+
 impl RecordSearch {
     pub(super) fn new(connection: &Connection) -> Self {
         Self {

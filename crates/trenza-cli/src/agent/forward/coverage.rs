@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::select_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use trenza::{Connection, LinkHealth, LinkStats};
 use trenza_wire::status::SessionState;
 
@@ -20,6 +20,9 @@ use super::Forward;
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// How often a forward looks for a stall while no connection waits. A link takes about as long to fail.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A direct service's gateway is confirmed this long after a stall, when the feeds have caught up.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(2);
 
 /// What the connections of a forward know about its latest stall.
 #[derive(Default)]
@@ -134,20 +137,47 @@ impl Forward {
         (primary.into_iter().chain(standby)).filter(|each| each.close_reason().is_none())
     }
 
-    /// Records the stalls in which no connection waits, and sends nothing for them until one does. It also has
-    /// another gateway's connection ready when a verdict resets a direct service's clients.
+    /// Records the stalls in which no connection waits, and then confirms a direct service's gateway, which a later
+    /// connection might have to do on a slower link. It also has another gateway's connection ready when a verdict
+    /// resets a direct service's clients.
     pub(super) async fn monitor_coverage(self: Arc<Self>) {
+        let mut confirmation_time = None;
         loop {
             sleep(IDLE_CHECK_INTERVAL).await;
-            if let Ok(mut coverage) = self.coverage.try_lock()
-                && let Some(primary) = self.find_stalled_primary()
-            {
+            let previous_time = confirmation_time.take();
+            let Ok(mut coverage) = self.coverage.try_lock() else {
+                continue;
+            };
+            if let Some(primary) = self.find_stalled_primary() {
                 (coverage.stalled_id, coverage.is_session_stale) = (Some(primary.id()), true);
                 coverage.detour.take_if(|_| !self.has_working_standby());
                 if !self.records.is_empty() {
                     self.avoid_silent_gateway();
                 }
+            } else if (coverage.stalled_id.is_some()
+                || coverage.pause_count != self.dialer.endpoint.count_pauses())
+                && self.is_direct()
+            {
+                drop(coverage);
+                let now = Instant::now();
+                let time = previous_time.unwrap_or(now + CONFIRMATION_DELAY);
+                match now < time {
+                    true => confirmation_time = Some(time),
+                    false => self.confirm_until_stall().await,
+                }
             }
+        }
+    }
+
+    async fn confirm_until_stall(&self) {
+        let wait_for_stall = async {
+            while self.find_stalled_primary().is_none() {
+                sleep(IDLE_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = wait_for_stall => {}
+            () = self.wait_for_coverage() => {}
         }
     }
 
@@ -189,8 +219,7 @@ impl Forward {
 
     /// The stall of the connection `id` has ended, or the dialer has replaced it.
     async fn confirm_primary(&self, id: u64) {
-        let mut primary = self.dialer.watch_connection();
-        let is_replaced = |each: &Option<Connection>| each.as_ref().map(Connection::id) != Some(id);
+        let primary = self.dialer.watch_connection();
         // The dialer's next connection repeats the session's request.
         let Some(connection) = primary.borrow().clone().filter(|each| each.id() == id) else {
             return;
@@ -201,10 +230,7 @@ impl Forward {
             // The request may wait for a standby that has failed.
             None => self.client.replace_session(&[], &connection),
             // Another connection's handshake with a restarted gateway ends this one's stall too.
-            Some(Err(_)) => tokio::select! {
-                _ = connection.ping_peer() => {}
-                () = primary.wait_for(is_replaced).map(drop) => {}
-            },
+            Some(Err(_)) => self.dialer.confirm_gateway(id).await,
         }
     }
 
