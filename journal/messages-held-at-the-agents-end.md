@@ -9,7 +9,7 @@
 | Option | Result |
 | --- | --- |
 | Save the messages | Not built. A restart could not tell which of them had left, unless each send waited for a sync |
-| Save them only at a clean stop | Not built. The unseen ones could be saved, but a long one's end is in its client's kernel, and a backlog can take gigabytes of a router's flash within the 10 s of a stop. The usual stop is the end of a shift, after which a message would arrive hours late, and its 5 minutes have passed. The spool is the durable way |
+| Save them only at a clean stop | Not built. The unseen ones could be saved, but a long one's end is in its client's kernel, and a backlog can take gigabytes of a router's flash within the 10 s of a stop. The usual stop is the end of a shift, after which a message would arrive hours late, and its 5 minutes have passed. A bounded file could still save a few short ones across a restart of seconds, so this is a choice, and no proof. The spool is the durable way |
 | Sync each change | Not built. A client with one connection for each sample would wear out a router's flash |
 | **Write each change, and sync every 3 s during a backlog, and at a stop** | Chosen. The page cache outlasts a crash of the process |
 

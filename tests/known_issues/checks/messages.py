@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import time
+from collections.abc import Callable
 
 from flows import start_flows, start_thread, wait_until
 from relay import Link
@@ -403,3 +404,78 @@ def check_descriptors_of_refused_messages(has_trigger: bool) -> None:
     received = serve_messages(testbed)
     run_shell("nft flush ruleset")
     assert_delivery(agent, received, expected)
+
+
+def check_order_of_first_messages_of_an_outage(has_trigger: bool) -> None:
+    """The messages that leave before an outage is noticed are accepted before later ones."""
+    services = [RECORDS, FEED, Service(7002, has_connector=True)]
+    services.append(Service(7003, "realtime", has_connector=True))
+    testbed, links = Testbed(services), [Link(40), Link(70)]
+    testbed.start_agent(links)
+    received: dict[Service, list[bytes]] = {service: [] for service in services}
+    for service in services:
+        start_thread(receive_messages, testbed.listeners[service], received[service])
+    expected = [b"%d" % index for index in range(200)]
+    for index, message in enumerate(expected):
+        for link in links:
+            link.is_blocked = has_trigger and 10 <= index % 40 < 35
+        for service in services:
+            with socket.create_connection(("127.3.0.1", service.port)) as client:
+                client.sendall(message)
+        time.sleep(0.15)
+    wait_until(
+        lambda: all(len(each) == len(expected) for each in received.values()), 30
+    )
+    for service, messages in received.items():
+        assert messages == expected, f"{service.name} has accepted {messages}"
+
+
+def measure_alarm_delay(
+    testbed: Testbed, services: list[Service], restore_link: Callable[[], None]
+) -> float:
+    """Returns the time from the end of `restore_link` until each service has an alarm that precedes it."""
+    received: list[bytes] = []
+    for service in services:
+        start_thread(receive_messages, testbed.listeners[service], received)
+        with socket.create_connection(("127.3.0.1", service.port)) as client:
+            client.sendall(b"alarm")
+    restore_link()
+    start_time = time.monotonic()
+    wait_until(lambda: len(received) == len(services), 30)
+    return time.monotonic() - start_time
+
+
+def check_direct_alarms_at_failover_after_past_outage(has_trigger: bool) -> None:
+    """An outage that has ended delays no alarm at a later failover to satellite."""
+    services = [Service(7000 + index, "realtime") for index in range(8)]
+    testbed = Testbed(services, gateway_count=2)
+    modems, satellite = [Link(40), Link(70)], Link(650, 1000, is_backup=True)
+    testbed.start_agent([*modems, satellite])
+    for is_blocked, duration_s in [(False, 5), (has_trigger, 6), (False, 20)]:
+        for link in [*modems, satellite]:
+            link.is_blocked = is_blocked
+        time.sleep(duration_s)
+    for link in modems:
+        link.is_blocked = True
+    time.sleep(0.05)
+    delay_s = measure_alarm_delay(testbed, services, lambda: None)
+    assert delay_s <= satellite.compute_bound(), f"the alarms took {delay_s:.2f} s"
+
+
+def check_direct_alarms_at_return_of_satellite(has_trigger: bool) -> None:
+    """Alarms of a short outage keep the bound although only satellite returns."""
+    services = [Service(7000 + index, "realtime") for index in range(4)]
+    testbed = Testbed(services, gateway_count=2)
+    modems, satellite = [Link(40), Link(70)], Link(650, 1000, is_backup=True)
+    testbed.start_agent([*modems, satellite])
+    time.sleep(7)
+    for link in modems + [satellite] * has_trigger:
+        link.is_blocked = True
+    time.sleep(1.3)
+
+    def restore_satellite() -> None:
+        time.sleep(2)
+        satellite.is_blocked = False
+
+    delay_s = measure_alarm_delay(testbed, services, restore_satellite)
+    assert delay_s <= satellite.compute_bound(), f"the alarms took {delay_s:.2f} s"
