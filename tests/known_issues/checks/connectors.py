@@ -270,6 +270,19 @@ def check_restart_of_only_gateway_that_lists_connector(has_trigger: bool) -> Non
     assert service_socket.recv(100) == b"sample"
 
 
+def check_gateway_restart_beside_paused_connector(has_trigger: bool) -> None:
+    """A feed leaves a silent connector before 15 s of refusals, although its only gateway has restarted meanwhile."""
+    testbed = Testbed([SERVICE], connector_count=2)
+    testbed.start_agent()
+    vehicle_socket, _service_socket = testbed.open_connection(SERVICE)
+    time.sleep(2)
+    find_active_connector(testbed).process.send_signal(signal.SIGSTOP)
+    if has_trigger:
+        testbed.gateways[0].stop_process()
+        testbed.gateways[0].start_process()
+    assert select.select([vehicle_socket], [], [], 12)[0], "the feed was not reset"
+
+
 def check_agent_restart_with_change_of_connector(has_trigger: bool) -> None:
     """A service gets the reset of a crashed agent's connection, although the next agent uses another connector."""
     testbed = Testbed([SERVICE], connector_count=2)

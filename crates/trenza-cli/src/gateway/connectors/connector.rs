@@ -26,6 +26,9 @@ const UNLISTED_TIMEOUT: Duration = Duration::from_secs(30);
 /// An upgrading connector also closes the connections that reach it just before it executes the new
 /// program. These are the delays before further attempts.
 const REDIAL_DELAYS_MS: [u64; 4] = [5, 10, 20, 40];
+/// A gateway that has just started needs this much longer to hear a live process. It covers a dial that times out and
+/// the delay before the next.
+const FIRST_DIAL_MARGIN: Duration = Duration::from_secs(3);
 /// For this long after it has refused a vehicle, a connector is worse for it than any that answers.
 const RECENT_REFUSAL_DURATION: Duration = Duration::from_secs(10);
 /// Until then it is worse than the others in its state. Each return to it delays new connections.
@@ -118,7 +121,10 @@ impl Connector {
 
     /// `failover_timeout` is that of the service for which a vehicle asks.
     pub fn get_state(&self, instance: InstanceId, failover_timeout: Duration) -> ConnectorState {
-        let silence = self.monitor.get_silence();
+        let (silence, history) = (
+            self.monitor.get_silence(),
+            &self.monitor.dialer.settings.history,
+        );
         self.inspect_state(|state| match state.latest_instance == Some(instance) {
             true if state.is_port_closed => ConnectorState::PortClosed,
             true if state.is_silent => {
@@ -131,6 +137,14 @@ impl Connector {
                     || state.recorded_instances.contains(&instance) =>
             {
                 ConnectorState::Ended
+            }
+            // The gateway has heard it here before its own restart, and since then has dialed in vain.
+            false
+                if state.latest_instance.is_none()
+                    && state.last_error.is_some()
+                    && history.find_latest(self.address()) == Some(instance) =>
+            {
+                describe_silence(failover_timeout + FIRST_DIAL_MARGIN, silence)
             }
             false => ConnectorState::Unknown,
         })

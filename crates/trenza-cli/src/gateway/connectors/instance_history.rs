@@ -41,6 +41,13 @@ impl InstanceHistory {
         Self(sender)
     }
 
+    /// The process that has last answered at `address`.
+    pub fn find_latest(&self, address: SocketAddr) -> Option<InstanceId> {
+        let entries = self.0.borrow();
+        let entry = entries.iter().find(|each| each.address == address)?;
+        entry.instances.front().copied()
+    }
+
     /// Records that `instance` answers at `address`, and returns its predecessors there, newest first.
     pub fn record_instance(
         &self,
