@@ -23,6 +23,17 @@ That end gets 15 ICMP errors, each of which undoes one backoff in Linux (RFC 606
 - **Linux 7.3 ignores an empty segment with an old timestamp,** which a probe from the state file has. Each probe is also sent without one.
 - **A probe replaced the copy of the device's last ACK,** and one flow of four then stalled. The answer now always draws that ACK.
 
+## Result
+
+`run_record.py --routes tunnel`, seeds 1 to 8, once each with development builds on a busy machine. These are the waits of open `realtime` flows past the bound, for any cause:
+
+| | Waits | Runs with any | The longest of each run, in s |
+| --- | --- | --- | --- |
+| Before | 49 | 8 | 7.9, 7.3, 1.9, 10.1, 1.4, 4.3, 19.1, 2.8 |
+| After | 36 | 7 | 3.1, 2.3, none, 3.1, 3.0, 10.4, 5.7, 4.4 |
+
+Those that were read follow overlapping faults. Some delay UDP too, and so lie in the failover of gateways. One seed had a wait of 30 s in one of six runs before, and in two of six after; see the last kinds below.
+
 ## Cost
 
 A checked connection takes one probe and its answer, and 1.4 kB more if the backend has lost bytes. An unanswered probe is repeated 24 times in 12 s. A connector keeps up to 128 connections for each vehicle, until 15 minutes
@@ -33,6 +44,7 @@ after its last stream, and sends about 70 bytes for each at a restart. The state
 - An outage's RTT sample raises the sender's own timeout to seconds, and no error undoes that. A loss soon after an outage, or on a flow with few segments, still waits for it.
 - If the agent has crashed and the connector has ended too, nothing knows the earlier acknowledgment numbers, or any connection but those in the file.
 - An ACK that has waited through an outage for a live connector precedes the errors for another that has ended meanwhile.
+- An ACK that has waited can make Linux undo its timeout, after which it has left one segment that a connector had lost to the raised timeout.
 - Only Linux was tested. A sender without RFC 6069 has only the duplicate ACKs.
 
 **Tests.** `recovery.rs` of `trenza-tunnel`, `tunnel_uplink_feed_after_agent_restart`, and the checks in `tunnel_restarts.py`.

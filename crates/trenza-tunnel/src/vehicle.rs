@@ -279,6 +279,9 @@ impl<O: StreamOpener> Flows<O> {
                 .hold_segment(now, key, (&packet, false), counters);
             return;
         }
+        if let Some(timestamp) = self.filter.connections.find_later_timestamp(&packet) {
+            packet.set_timestamp(timestamp);
+        }
         let [uplink_request, mut request] =
             (self.recovery).answer_check(&packet, &self.filter.connections);
         match self.filter.check_inbound(now, &packet, &self.options) {

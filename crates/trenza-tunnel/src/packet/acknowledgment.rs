@@ -24,7 +24,7 @@ pub(crate) struct Acknowledgment {
     pub number: u32,
     window: u16,
     /// A receiver may drop a segment without its connection's timestamps (RFC 7323 section 3.2).
-    timestamps: Option<[u32; 2]>,
+    pub timestamps: Option<[u32; 2]>,
     /// It can decide the flow's class.
     pub dscp: u8,
 }

@@ -14,7 +14,7 @@ use trenza_proto::Instant;
 use super::filter::{insert_entry, is_listed};
 use crate::flow::{Direction, FlowKey, is_within};
 use crate::options::{MAX_RESTORED_COUNT, VehicleOptions};
-use crate::packet::acknowledgment::{Acknowledgment, EarlierNumbers};
+use crate::packet::acknowledgment::{Acknowledgment, EarlierNumbers, is_after};
 use crate::packet::reset::build_reset;
 use crate::packet::{OwnedPacket, Packet, Tcp};
 
@@ -242,6 +242,27 @@ impl Connections {
 
     pub fn find_connection(&self, flow: &FlowKey) -> Option<&Connection> {
         self.answered.get(flow)
+    }
+
+    /// The timestamp that a downlink `packet` needs, if it has bytes that the device lacks and a later segment has
+    /// overtaken it on another stream. The device would drop it with its own (RFC 7323 section 5.3).
+    pub fn find_later_timestamp(&self, packet: &Packet) -> Option<u32> {
+        let (start, count) = packet.get_sequence();
+        let tcp = packet
+            .headers
+            .get_tcp()
+            .filter(|tcp| count > 0 && !tcp.is_syn);
+        let connection =
+            tcp.and_then(|_| self.answered.get(&packet.get_flow(Direction::Downlink)))?;
+        let [Some(device), Some(backend)] = connection.acknowledgments else {
+            return None;
+        };
+        let is_missing = is_after(start.wrapping_add(count), device.number)
+            && !is_after(start, connection.get_next_sequence(Direction::Downlink)?);
+        let ([_, echo], [latest, _]) = device.timestamps.zip(backend.timestamps)?;
+        let timestamp = if is_after(echo, latest) { echo } else { latest };
+        let [own, _] = packet.find_timestamps()?;
+        (is_missing && is_after(timestamp, own)).then_some(timestamp)
     }
 
     /// Whether the server's port of `flow` has accepted a connection from the other host.

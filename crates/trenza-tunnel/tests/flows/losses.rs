@@ -115,6 +115,25 @@ fn each_dropped_segment_that_a_continuing_sender_does_not_repeat_is_sent_after_a
 }
 
 #[test]
+fn only_a_missing_segment_that_was_overtaken_gets_the_later_timestamp() {
+    let (testbed, ends) = (
+        &mut direct::Testbed::new(),
+        list_hosts()[0].downlink(5000, FEED_PORT),
+    );
+    let options = [TcpOptionElement::Timestamp(1, 5)];
+    let acknowledgment = ends.reverse().start_tcp(1).ack(1001).options(&options);
+    testbed.send_uplink(&finish_tcp(acknowledgment.unwrap(), b""));
+    // The device has the first segment, and the last one lies beyond what the backend has sent.
+    for (index, timestamp, expected) in [(3, 9, 9), (1, 6, 9), (2, 7, 9), (0, 4, 4), (9, 3, 3)] {
+        let received = testbed.send_downlink(&build_stamped_segment(ends, index, timestamp));
+        assert!(
+            received == [build_stamped_segment(ends, index, expected)],
+            "{index}"
+        );
+    }
+}
+
+#[test]
 fn a_feeds_segments_move_to_the_next_hub_after_an_outage() {
     let testbed = &mut simulated::Testbed::new(&[build_link(10_000, 30, 0.0)], 30, 2, 0);
     let segments = build_segments(open_flow(testbed, FEED_PORT), 5);
