@@ -2,11 +2,13 @@
 
 Usage: run_lab.py explore SEED...
        run_lab.py simulate SCENARIO SEED...
+       run_lab.py goals SCENARIO SEED...
        run_lab.py tun SCENARIO SCALE
        run_lab.py programs SCENARIO SEED...
 
 Exits with 0 if every promise holds, 11 if flows stall, 12 if a `tun` run is killed or is invalid and stalls, and another code if
 a run has no result or breaks another promise. A stall that a scenario only sets a goal for counts too.
+`goals` simulates too, and also exits with 11 if any other goal is missed.
 """
 
 import json
@@ -21,7 +23,9 @@ from exit_codes import KNOWN_FAILURE_CODE, NO_RESULT_CODE
 
 TRENZA_LAB = os.environ.get("TRENZA_LAB", "target/debug/trenza-lab")
 TIMEOUT_S = 280
+MISSED_GOAL = "missed_goal"
 STALL_METRICS = {
+    MISSED_GOAL,
     "gateway_outage_ms",
     "recovery_bound_ratio",
     "recovery_violation_count",
@@ -68,11 +72,24 @@ def list_scenario_failures(scenario: str, report_path: Path, *options: str) -> s
     return failures & (STALL_METRICS | {"integrity_error_count"})
 
 
+def list_goal_failures(scenario: str, report_path: Path, seed: str) -> set[str]:
+    failures = list_scenario_failures(
+        scenario, report_path, "--simulate", "--seed", seed
+    )
+    for check in json.loads(report_path.read_text())["checks"]:
+        if check["level"] == "goal" and not check["passed"]:
+            print(f"seed {seed} misses a goal: {check['metric']} is {check['value']}")
+            failures.add(MISSED_GOAL)
+    return failures
+
+
 def list_failures(directory: Path, command: str, *arguments: str) -> list[set[str]]:
     """Returns the failed metrics of each run."""
     if command == "explore":
         return [list_schedule_failures(seed, directory) for seed in arguments]
     scenario, *values = arguments
+    if command == "goals":
+        return [list_goal_failures(scenario, directory / seed, seed) for seed in values]
     options = {
         "simulate": "--simulate --seed",
         "tun": "--tun --scale",

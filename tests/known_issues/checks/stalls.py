@@ -416,16 +416,21 @@ def check_crash_after_pause_of_standby(has_trigger):
     assert_delivery(flows, links[0].compute_bound(), 5)
 
 
-def check_crash_after_rebinding_and_queue_report(has_trigger):
+def check_crash_after_rebinding_and_queue_report(has_trigger, crash_delay_s=0.85):
     """The primary crashes 1.8 s after a pause of the standby, and with the trigger 0.85 s after a rebinding."""
     testbed, links, primary, flows = start_feeds_with_standby(20)
     testbed.gateways[1 - primary.index].pause_process(1.1)
     time.sleep(0.95)
     for link in links if has_trigger else []:
         testbed.relay.rebind_link(link)
-    time.sleep(0.85)
+    time.sleep(crash_delay_s)
     primary.stop_process()
     assert_delivery(flows, links[0].compute_bound(), 3)
+
+
+def check_crash_at_rebinding_after_queue_report(has_trigger):
+    """The same with a crash 0.1 s after the rebinding."""
+    check_crash_after_rebinding_and_queue_report(has_trigger, crash_delay_s=0.1)
 
 
 def check_standard_stream_at_crash_with_medium_rtt(has_trigger):
