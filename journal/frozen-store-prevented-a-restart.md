@@ -37,7 +37,10 @@ Under systemd 252, a gateway was killed while an upload blocked in its frozen st
 The parent passes a pipe to the gateway. The store's threads do not have it, so it ends exactly when the sockets and the lock are free. The parent then waits up to 2 s for an exit code, and exits.
 The gateway has a parent death signal, so none outlives its unit. The unit asks for the parent by `TRENZA_USE_PARENT=1`, which an earlier release ignores. Any other start has one process, as before.
 
-**Cost.** The parent takes 6 MiB of anonymous memory, and is the unit's `MainPID`. `systemctl kill` sends its SIGTERM to both, and the second one ends the drain.
+**Cost.** The parent takes 6 MiB of anonymous memory, and is the unit's `MainPID`.
+
+**A regression.** At first the parent forwarded SIGTERM as it was. An independent check, by a model, found that a rollback to the unit of 0.5, which signals both processes, skipped the drain in 8 of 57 runs: a second SIGTERM ends it.
+The parent now sends SIGUSR1, and the gateway counts each source by itself. Test: `a_signal_to_both_processes_begins_the_drain_and_a_second_one_ends_it`.
 
 **Still open.** A write to a frozen state disk blocks a thread that has the sockets, so neither a gateway nor a connector can start again before the thaw.
 Without the parent, a supervisor sees no exit, as `exit_with_frozen_store` shows.

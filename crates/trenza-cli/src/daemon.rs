@@ -123,6 +123,10 @@ pub struct Signals {
     terminate: Signal,
     interrupt: Signal,
     hangup: Signal,
+    /// A [parent's](crate::parent_process) copies of SIGTERM and SIGINT.
+    forwarded: Option<Signal>,
+    /// The requests to stop that have come directly, and through the parent. A supervisor may signal both.
+    stop_counts: [u32; 2],
 }
 
 impl Signals {
@@ -131,6 +135,8 @@ impl Signals {
             terminate: signal(SignalKind::terminate())?,
             interrupt: signal(SignalKind::interrupt())?,
             hangup: signal(SignalKind::hangup())?,
+            forwarded: crate::parent_process::register_stop_signal()?,
+            stop_counts: [0; _],
         })
     }
 
@@ -144,9 +150,19 @@ impl Signals {
                 run_reload(reload.clone()).await;
             }
         };
+        let wait_for_request = async {
+            let handled_count = self.stop_counts[0].max(self.stop_counts[1]);
+            while self.stop_counts.iter().all(|count| *count <= handled_count) {
+                let index = tokio::select! {
+                    _ = self.terminate.recv() => 0,
+                    _ = self.interrupt.recv() => 0,
+                    Some(()) = async { self.forwarded.as_mut()?.recv().await } => 1,
+                };
+                self.stop_counts[index] += 1;
+            }
+        };
         tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
+            () = wait_for_request => {}
             () = handle_hangups => {}
         }
     }

@@ -41,6 +41,13 @@ pub fn bind_to_parent() -> Result<()> {
     Ok(())
 }
 
+/// The parent forwards SIGTERM and SIGINT as this signal, so that a request to both processes counts once.
+/// Returns `None` without a parent.
+pub fn register_stop_signal() -> std::io::Result<Option<tokio::signal::unix::Signal>> {
+    let register = |_| signal(SignalKind::user_defined1());
+    env::var_os(PARENT_VARIABLE).map(register).transpose()
+}
+
 /// Runs this program again with the same arguments, and forwards signals to it.
 pub async fn run_child() -> Result<()> {
     let mut hangup = signal(SignalKind::hangup())?;
@@ -57,7 +64,6 @@ pub async fn run_child() -> Result<()> {
     let mut child = (tokio::process::Command::from(command).spawn())
         .context("cannot start the gateway's process")?;
     drop(writer);
-    // `pkill -x trenza` and `killall trenza` would otherwise signal the gateway twice.
     let _ = rustix::thread::set_name(c"trenza-parent");
     let child_id = (child.id().and_then(|id| Pid::from_raw(id as i32)))
         .context("the gateway's process has no ID")?;
@@ -66,8 +72,8 @@ pub async fn run_child() -> Result<()> {
         let forwarded_signals = tokio::select! {
             _ = reader.read_u8() => break,
             _ = hangup.recv() => &[Signal::HUP][..],
-            _ = interrupt.recv() => &[Signal::INT, Signal::CONT],
-            _ = terminate.recv() => &[Signal::TERM, Signal::CONT],
+            _ = interrupt.recv() => &[Signal::USR1, Signal::CONT],
+            _ = terminate.recv() => &[Signal::USR1, Signal::CONT],
         };
         for signal in forwarded_signals {
             let _ = kill_process(child_id, *signal);

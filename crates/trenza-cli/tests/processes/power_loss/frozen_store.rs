@@ -130,3 +130,22 @@ fn the_parent_forwards_a_reload_and_a_stop_and_has_the_gateways_exit_code() {
     drop(connection);
     assert_complete_drain(gateway);
 }
+
+#[test]
+fn a_signal_to_both_processes_begins_the_drain_and_a_second_one_ends_it() {
+    let mut testbed = create_clean_testbed(1, 1, 200);
+    let config = toml::toml! { drain_timeout_s = 600 };
+    testbed.gateways[0].merge_config(config).unwrap();
+    let gateway_id = Pid::from_raw(start_with_parent(&mut testbed) as i32).unwrap();
+    testbed.agents[0].start().unwrap();
+    let connection = testbed.connect(0, Service::Monitor).unwrap();
+    let gateway = &mut testbed.gateways[0];
+    kill_process(gateway_id, Signal::TERM).unwrap();
+    wait_until("the drain", || gateway.read_log().contains("draining"));
+    gateway.send_signal(Signal::TERM).unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert!(!gateway.read_log().contains("gateway stopping"));
+    assert_delivery(&connection.client, &connection.server);
+    gateway.send_signal(Signal::TERM).unwrap();
+    assert_successful_exit(gateway);
+}
