@@ -2,6 +2,7 @@
 
 mod ack;
 mod decode;
+mod echo;
 mod encode;
 #[expect(
     missing_docs,
@@ -18,6 +19,8 @@ mod writer;
 
 pub use ack::{Ack, AckRanges};
 pub use decode::Frames;
+pub(crate) use echo::ECHO_PREFIX;
+pub use echo::{build_echo_reply, build_echo_request};
 pub(crate) use frame::reject_frame;
 pub use frame::{Frame, StreamFrame};
 pub use header::{

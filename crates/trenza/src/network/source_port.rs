@@ -8,7 +8,9 @@ use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::time::{Duration, Instant};
 
-use trenza_proto::wire::{Header, parse_packet, write_reserved_version};
+use trenza_proto::wire::{
+    Header, build_echo_reply, build_echo_request, parse_packet, write_reserved_version,
+};
 
 use crate::io::LinkSocketHandle;
 
@@ -21,6 +23,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// times the delay before the first.
 const DELAY_DIVISOR: u32 = 4;
 const MAX_DELAY_FACTOR: u32 = 10;
+/// A gateway that stays silent beside an answering one is usually down, so it gets echo requests instead.
+/// One in this many probes keeps `PROBE_LENGTH`, since other QUIC stacks ignore those requests.
+const PADDED_PROBE_PERIOD: usize = 32;
 
 /// A working link keeps its port unless this many probes from it get no answer. A loss of 3% in each
 /// direction then changes one port in 5,000 at a gateway's return.
@@ -44,6 +49,7 @@ struct Probe {
     gateway: SocketAddr,
     socket: UdpSocket,
     nonce: [u8; 8],
+    datagram: Vec<u8>,
     sent_time: Instant,
     is_answered: bool,
     /// The probes from the link's own port since the answer.
@@ -78,7 +84,7 @@ impl PortSearch {
             && silent.contains(&probe.gateway)
         {
             if !silence.is_link_silent() && probe.control_count < CONTROL_PROBE_COUNT {
-                own_socket.send_datagram(probe.gateway, &build_datagram(probe.nonce));
+                own_socket.send_datagram(probe.gateway, &probe.datagram);
                 probe.control_count += 1;
                 self.probe = Some(probe);
                 return Ok(None);
@@ -91,7 +97,8 @@ impl PortSearch {
         } else {
             1
         };
-        let delay = (duration / divisor).clamp(PROBE_TIMEOUT, MAX_DELAY_FACTOR * first_delay);
+        let max_delay = MAX_DELAY_FACTOR * first_delay;
+        let delay = (duration / divisor).clamp(PROBE_TIMEOUT, max_delay);
         let is_due = match &mut self.probe {
             Some(probe) => {
                 probe.is_answered = probe.receive_answer();
@@ -102,28 +109,41 @@ impl PortSearch {
         if is_due {
             self.probe_count += 1;
             let gateway = silent[self.probe_count % silent.len()];
-            self.probe = Some(Probe::send(now, gateway, connect(gateway)?)?);
+            let is_padded = silence.is_link_silent()
+                || delay < max_delay
+                || (self.probe_count / silent.len() + 1).is_multiple_of(PADDED_PROBE_PERIOD);
+            self.probe = Some(Probe::send(now, gateway, connect(gateway)?, is_padded)?);
         }
         Ok(None)
     }
 }
 
 /// A datagram of a reserved version is answered with Version Negotiation (RFC 9000 section 6.1).
-fn build_datagram(nonce: [u8; 8]) -> [u8; PROBE_LENGTH] {
-    let mut datagram = [0; PROBE_LENGTH];
+fn build_datagram(nonce: [u8; 8]) -> Vec<u8> {
+    let mut datagram = vec![0; PROBE_LENGTH];
     write_reserved_version(&mut datagram, &nonce);
     datagram
 }
 
 impl Probe {
-    fn send(now: Instant, gateway: SocketAddr, socket: UdpSocket) -> io::Result<Self> {
+    fn send(
+        now: Instant,
+        gateway: SocketAddr,
+        socket: UdpSocket,
+        is_padded: bool,
+    ) -> io::Result<Self> {
         let nonce = rand::random();
+        let datagram = match is_padded {
+            true => build_datagram(nonce),
+            false => build_echo_request(&nonce),
+        };
         socket.set_nonblocking(true)?;
-        socket.send(&build_datagram(nonce))?;
+        socket.send(&datagram)?;
         Ok(Self {
             gateway,
             socket,
             nonce,
+            datagram,
             sent_time: now,
             is_answered: false,
             control_count: 0,
@@ -133,8 +153,67 @@ impl Probe {
     fn receive_answer(&self) -> bool {
         let mut datagram = [0; PROBE_LENGTH];
         let length = self.socket.recv(&mut datagram).unwrap_or(0);
+        if datagram[..length] == build_echo_reply(&self.nonce) {
+            return true;
+        }
         parse_packet(&datagram[..length], 0).is_some_and(|packet| {
             matches!(packet.header, Header::VersionNegotiation { destination, .. } if *destination == self.nonce)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs a search for one silent gateway in virtual time. `answer` gets each probe and its time in seconds.
+    /// Returns the time of the change of port, if that is within an hour.
+    fn run_search(mut answer: impl FnMut(u64, &[u8]) -> Option<Vec<u8>>) -> Option<u64> {
+        let gateway = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let silence = Silence::Gateways(vec![gateway.local_addr().unwrap()]);
+        let (mut search, start_time) = (PortSearch::default(), Instant::now());
+        (0..3600).find(|&time_s| {
+            let mut probe_socket = None;
+            let connect = |address| {
+                let socket = UdpSocket::bind("127.0.0.1:0")?;
+                socket.connect(address)?;
+                probe_socket = Some(socket.try_clone()?);
+                Ok(socket)
+            };
+            let now = start_time + Duration::from_secs(time_s);
+            let (first_delay, own_socket) = (Duration::from_secs(4), LinkSocketHandle::default());
+            let port = search.advance(now, &silence, first_delay, &own_socket, connect);
+            if let Some(socket) = probe_socket {
+                let mut datagram = [0; PROBE_LENGTH];
+                let (length, source) = gateway.recv_from(&mut datagram).unwrap();
+                if let Some(reply) = answer(time_s, &datagram[..length]) {
+                    gateway.send_to(&reply, source).unwrap();
+                    while socket.peek(&mut datagram).is_err() {}
+                }
+            }
+            port.unwrap().is_some()
+        })
+    }
+
+    #[test]
+    fn probes_of_a_gateway_that_stays_down_take_under_10_mb_a_month() {
+        let (mut byte_count, mut padded_count) = (0, 0);
+        let change_time = run_search(|time_s, probe| {
+            if time_s >= 120 {
+                byte_count += probe.len() + 28;
+                padded_count += usize::from(probe.len() == PROBE_LENGTH);
+            }
+            None
+        });
+        assert_eq!((change_time, padded_count), (None, 2));
+        assert!(byte_count * 24 * 30 < 10_000_000, "{byte_count} bytes");
+    }
+
+    #[test]
+    fn a_stale_mapping_is_found_within_45_s_after_a_long_absence() {
+        let change_time = run_search(|time_s, probe| {
+            (time_s >= 600 && probe.len() < PROBE_LENGTH).then(|| probe[..probe.len() - 1].to_vec())
+        });
+        assert!(matches!(change_time, Some(600..=645)), "{change_time:?}");
     }
 }

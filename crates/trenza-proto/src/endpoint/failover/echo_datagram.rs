@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use crate::FourTuple;
 use crate::endpoint::{Core, Endpoint, Role};
+use crate::wire::{ECHO_PREFIX, build_echo_reply, build_echo_request};
 
-/// A short header, and the start of a connection ID that QUIC-LB marks as unroutable.
-const PREFIX: &[u8; 13] = b"\x40\xfftrenza echo";
 /// A client without any gateway needs even an overloaded one, and ignores replies that take over 2 s.
 const MAX_REPLY_DELAY: Duration = Duration::from_secs(1);
 
@@ -17,11 +16,11 @@ pub(super) type Nonce = [u8; 8];
 
 impl Core {
     pub(in crate::endpoint) fn send_echo_request(&mut self, route: FourTuple, nonce: &Nonce) {
-        self.send_echo(route, &[PREFIX, &nonce[..], &[0]].concat());
+        self.send_echo(route, &build_echo_request(nonce));
     }
 
     fn send_echo_reply(&mut self, route: FourTuple, nonce: &Nonce) {
-        let datagram = [PREFIX, &nonce[..]].concat();
+        let datagram = build_echo_reply(nonce);
         match self
             .context
             .overload
@@ -42,10 +41,9 @@ impl Core {
 }
 
 impl Endpoint {
-    /// Returns whether `datagram` is an echo request or reply. A reply lacks the request's last byte, so it
-    /// neither amplifies nor loops.
+    /// Returns whether `datagram` is an echo request or reply.
     pub(in crate::endpoint) fn handle_echo(&mut self, route: FourTuple, datagram: &[u8]) -> bool {
-        let fields = datagram.strip_prefix(PREFIX);
+        let fields = datagram.strip_prefix(ECHO_PREFIX);
         let Some((nonce, padding)) = fields.and_then(<[u8]>::split_first_chunk) else {
             return false;
         };
