@@ -48,7 +48,8 @@ impl Client {
             let others = (self.list_alternatives(core, gateway))
                 .filter_map(|other| links.get(links.find_on_interface(other, interface)?));
             for other in others {
-                evidence.record_answer(other.health.latest_round_trip());
+                let health = &other.health;
+                evidence.record_answer(health.latest_round_trip(), health.last_progress());
             }
             entry.take_if(|evidence| evidence.first_answer().is_none());
         }

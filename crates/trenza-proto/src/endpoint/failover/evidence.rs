@@ -1,5 +1,6 @@
 //! How steadily another gateway has answered on an interface on which one gateway is silent.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::Instant;
@@ -21,7 +22,8 @@ pub(super) struct Evidence {
     latest_slot: u32,
     /// Bit `n` is set if a packet of the slot `latest_slot - n` was answered.
     history: u64,
-    answer_count: u32,
+    /// When each of the latest 64 answers arrived, newest first.
+    arrival_times: VecDeque<Instant>,
 }
 
 fn count_slots(duration: Duration) -> u32 {
@@ -35,7 +37,7 @@ impl Evidence {
             first_answer: None,
             latest_slot: 0,
             history: 0,
-            answer_count: 0,
+            arrival_times: VecDeque::new(),
         }
     }
 
@@ -52,7 +54,7 @@ impl Evidence {
     }
 
     /// Records that the other gateway has answered a packet that left at `sent_time`.
-    pub(super) fn record_answer(&mut self, sent_time: Instant) {
+    pub(super) fn record_answer(&mut self, sent_time: Instant, arrival_time: Instant) {
         let slot = count_slots(sent_time - self.start_time);
         if sent_time < self.start_time || (self.history != 0 && slot <= self.latest_slot) {
             return;
@@ -60,7 +62,8 @@ impl Evidence {
         self.first_answer.get_or_insert(sent_time);
         self.history = self.history.unbounded_shl(slot - self.latest_slot) | 1;
         self.latest_slot = slot;
-        self.answer_count += 1;
+        self.arrival_times.truncate(u64::BITS as usize - 1);
+        self.arrival_times.push_front(arrival_time);
     }
 
     /// Whether the answers of the latest eight slots justify a reaction that closes nothing.
@@ -75,7 +78,14 @@ impl Evidence {
         // An answer at each end of the period shows that no outage has shortened it.
         let is_steady = (self.history >> slot_count) & 1 == 1
             && 100 * recent_count >= MIN_ANSWER_PERCENT * slot_count;
-        is_steady || self.answer_count > LOSSY_ANSWER_COUNT.max(slot_count)
+        let later_count = match is_steady {
+            true => recent_count,
+            false => LOSSY_ANSWER_COUNT.max(slot_count),
+        };
+        // A stalled modem releases the probes of many slots at once, which gives a paused gateway no time.
+        (self.arrival_times.get(later_count as usize)).is_some_and(|time| {
+            self.arrival_times[0] - *time >= SLOT_DURATION * slot_count.saturating_sub(1)
+        })
     }
 }
 
@@ -89,7 +99,7 @@ mod tests {
         (0..1000).filter(is_answered).find(|slot| {
             for offset_ms in [0, 0, 60] {
                 let offset = SLOT_DURATION * *slot + Duration::from_millis(offset_ms);
-                evidence.record_answer(Instant::ZERO + offset);
+                evidence.record_answer(Instant::ZERO + offset, Instant::ZERO + offset);
             }
             evidence.is_conclusive(Duration::from_secs(2))
         })
@@ -108,6 +118,17 @@ mod tests {
             find_conclusive_slot(|slot| !(2..30).contains(slot)),
             Some(46)
         );
+    }
+
+    #[test]
+    fn answers_that_arrive_together_do_not_count_towards_the_timeout() {
+        let mut evidence = Evidence::new(Instant::ZERO);
+        let conclusive_slot = (0..100).find(|slot| {
+            let times = [*slot, 40.max(*slot)].map(|slot| Instant::ZERO + SLOT_DURATION * slot);
+            evidence.record_answer(times[0], times[1]);
+            evidence.is_conclusive(Duration::from_secs(2))
+        });
+        assert_eq!(conclusive_slot, Some(55));
     }
 
     #[test]

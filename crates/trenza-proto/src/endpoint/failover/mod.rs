@@ -68,6 +68,8 @@ struct Comparison {
     needs_handshake: bool,
     /// The gateway whose answers are conclusive.
     successor: Option<PeerId>,
+    /// When the first packet of those answers left.
+    evidence_start: Option<Instant>,
     /// The classes that the interfaces with conclusive answers permit.
     reachable_classes: Vec<Class>,
 }
@@ -158,13 +160,7 @@ impl Client {
                 );
             }
             if let Some(successor) = comparison.successor {
-                self.leave_gateway(
-                    core,
-                    gateway,
-                    successor,
-                    &comparison.reachable_classes,
-                    &monitor,
-                );
+                self.leave_gateway(core, gateway, successor, &comparison, &monitor);
                 monitor.evidence.fill_with(|| None);
             }
             if comparison.needs_handshake && monitor.next_size_check <= now {
@@ -287,7 +283,7 @@ impl Client {
                     continue;
                 };
                 let (answer, rtt) = (other.health.latest_round_trip(), other.rtt.smoothed());
-                evidence.record_answer(answer);
+                evidence.record_answer(answer, other.health.last_progress());
                 comparison.is_probing = true;
                 comparison.has_answer |=
                     answer >= monitor.start_time && now - answer < MAX_ANSWER_AGE + 2 * rtt;
@@ -298,6 +294,7 @@ impl Client {
                 let timeout = FAILURE_TIMEOUT.max(FAILURE_TIMEOUT / 2 + 4 * rtt);
                 if evidence.is_conclusive(timeout * (1 + u32::from(has_recent_packet))) {
                     comparison.successor = Some(other.peer());
+                    comparison.evidence_start = evidence.first_answer();
                     comparison.reachable_classes.extend(policy.classes.iter());
                 }
             }
@@ -306,33 +303,37 @@ impl Client {
     }
 
     /// Fails the connections to `gateway` that its shortfall affects. If a link for its class has answered since
-    /// the start of `monitor`, one stays, and is asked to move if another gateway serves the class. It is also
-    /// asked to move if the gateway's data keeps arriving.
+    /// the start of `monitor`, and has not been silent throughout `comparison`, one stays, and is asked to move if
+    /// another gateway serves the class. It is also asked to move if the gateway's data keeps arriving.
     fn leave_gateway(
         &mut self,
         core: &mut Core,
         gateway: PeerId,
         successor: PeerId,
-        reachable_classes: &[Class],
+        comparison: &Comparison,
         monitor: &FailoverMonitor,
     ) {
         debug!(gateway, successor, "gateway failed");
         let now = core.context.now;
+        let has_failed = monitor.shortfall == Shortfall::AllLinks;
+        // A long backup link may have answered before the gateway's failure, and not have timed out since.
+        let silence_start = comparison.evidence_start.filter(|_| has_failed);
         let links = core.context.links.list_peer_links(gateway);
         let carried: ClassSet = links
+            .filter(|link| Some(get_last_activity(link)) > silence_start)
             .filter(|link| {
                 can_carry_data(link) && link.health.latest_round_trip() >= monitor.start_time
             })
             .flat_map(|link| link.policy().classes.iter())
             .collect();
-        let has_failed = monitor.shortfall == Shortfall::AllLinks;
         let is_lost = |class: Class| has_failed && !carried.contains(class);
         let leaving: ClassSet = (Class::ALL.into_iter())
             .filter(|class| {
                 is_lost(*class)
                     || monitor.shortfall.contains(*class)
                         && (self.is_served_elsewhere(core, gateway, *class)
-                            || reachable_classes.contains(class) && !carried.contains(*class))
+                            || comparison.reachable_classes.contains(class)
+                                && !carried.contains(*class))
             })
             .collect();
         self.gateways[gateway].unserved_classes = leaving;
