@@ -47,6 +47,8 @@ pub(crate) struct Health {
     /// When the spacing of probes has allowed the first one of a suspect link, at the latest.
     retry_time: Instant,
     last_received: Instant,
+    /// When the peer's latest PATH_CHALLENGE was answered.
+    last_challenge: Instant,
     /// Packets received since the last probe or round trip.
     received_count: u32,
     probe_requested: bool,
@@ -84,6 +86,7 @@ impl Health {
             last_lone_packet: Instant::ZERO,
             retry_time: Instant::ZERO,
             last_received: Instant::ZERO,
+            last_challenge: Instant::ZERO,
             received_count: 0,
             probe_requested: false,
             oldest_untimed: Instant::NEVER,
@@ -129,6 +132,10 @@ impl Health {
 
     pub(crate) fn last_received(&self) -> Instant {
         self.last_received
+    }
+
+    pub(crate) fn last_challenge(&self) -> Instant {
+        self.last_challenge
     }
 
     pub(crate) fn failure_count(&self) -> u64 {

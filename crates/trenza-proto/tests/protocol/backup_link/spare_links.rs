@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use trenza_emulator::RebindMode;
+use trenza_emulator::{Direction, RebindMode};
 use trenza_proto::{Class, ClassSet, InterfaceConfig, InterfaceId, LinkHealth};
 
 use crate::feed::{Feed, get_recovery_bound, run_feeds};
 use crate::network::{Network, Pair, Setup, build_link, milliseconds};
+use crate::standby::{block_node, build_cluster};
 
 const IP_UDP_HEADER_LENGTH: u64 = 28;
 const HOURS_PER_MONTH: u64 = 30 * 24;
@@ -98,6 +99,80 @@ fn dead_gateway_keeps_an_idle_vehicle_within_its_monthly_budgets_and_is_found_at
         network.connect(Class::Realtime).server.node,
         pair.server.node
     );
+}
+
+/// A dormant vehicle that has returned to node 0, and the superseded connection that stays on node 1.
+fn start_vehicle_with_former_gateway() -> (Network, Pair) {
+    let mut network = build_cluster(3).start();
+    network.nodes[0].workers.clear();
+    let former = network.connect(Class::Realtime);
+    network.borrow_client(former.client).allow_supersession();
+    network.restart_node(0);
+    network.run_for(Duration::from_secs(60));
+    let current = network.connect(Class::Realtime);
+    assert_eq!([current, former].map(|pair| pair.server.node), [0, 1]);
+    network.connect_standby();
+    network.run_for(Duration::from_secs(180));
+    (network, former)
+}
+
+#[test]
+fn connection_on_a_former_gateway_adds_little_to_the_idle_usage() {
+    let usage_mb = measure_monthly_usage(&mut start_vehicle_with_former_gateway().0);
+    assert!(usage_mb[0] < 750, "{usage_mb:?}");
+}
+
+#[test]
+fn idle_connection_on_a_former_gateway_keeps_the_bound_after_faults_of_the_modems() {
+    let faults: [fn(&mut Network); 5] = [
+        |network| network.set_black_hole(0, true),
+        |network| block_node(network, 1, &[0], &Direction::BOTH),
+        |network| (0..3).for_each(|link| rebind_link(network, link)),
+        |network| {
+            network.set_black_hole(0, true);
+            rebind_link(network, 1);
+        },
+        |network| {
+            rebind_link(network, 0);
+            network.set_black_hole(1, true);
+        },
+    ];
+    for (index, apply_fault) in faults.into_iter().enumerate() {
+        for (phase, is_uplink) in (0..8).flat_map(|phase| [(phase, false), (phase, true)]) {
+            let (mut network, pair) = start_vehicle_with_former_gateway();
+            network.run_for(milliseconds(770 * phase));
+            apply_fault(&mut network);
+            let duration = Duration::from_secs(5);
+            let mut feeds = [Feed::start(
+                &mut network,
+                pair,
+                is_uplink,
+                200,
+                2 * duration,
+            )];
+            let age = run_feeds(&mut network, &mut feeds, duration);
+            assert!(
+                age < get_recovery_bound(60),
+                "fault {index}, phase {phase}, is_uplink {is_uplink}: {age:?}"
+            );
+        }
+    }
+}
+
+fn rebind_link(network: &mut Network, link: usize) {
+    network.links[link].rebind(network.now, RebindMode::AddressAndPort);
+}
+
+#[test]
+fn crash_of_a_former_gateway_ends_its_idle_connection_within_8_s() {
+    for phase in 0..5 {
+        let (mut network, pair) = start_vehicle_with_former_gateway();
+        network.run_for(Duration::from_secs(phase));
+        network.nodes[1].workers.clear();
+        assert!(network.run_until(Duration::from_secs(8), |network| {
+            network.borrow_client(pair.client).close_reason().is_some()
+        }));
+    }
 }
 
 #[test]
