@@ -69,6 +69,11 @@ impl Liveness {
         self.check_deadline
     }
 
+    /// When a client's pending check has lasted for three probe timeouts.
+    pub(crate) fn check_overdue_time(&self) -> Instant {
+        self.check_deadline - RESTART_TIMEOUT
+    }
+
     pub(crate) fn start_check(&mut self, now: Instant, probe_timeout: Duration) {
         let deadline = now + RESTART_TIMEOUT + 3 * probe_timeout.min(RESTART_TIMEOUT / 2);
         self.check_deadline = self.check_deadline.min(deadline);

@@ -14,6 +14,8 @@ use crate::{ErrorCode, Event, PathEvent, PeerIdentity, Side};
 
 /// How long a client keeps its TLS session for the server's tickets.
 const TICKET_WAIT: Duration = Duration::from_secs(5);
+/// With a longer RTT, a failover has no time to repair a loss of the last flight.
+const MAX_REPAIR_RTT: Duration = Duration::from_millis(150);
 
 impl Connection {
     /// The peer's certificates, once TLS is complete and until the connection is established.
@@ -48,6 +50,15 @@ impl Connection {
     /// Client: whether HANDSHAKE_DONE has arrived (RFC 9001 section 4.1.2).
     pub(crate) fn is_confirmed(&self) -> bool {
         self.peer.has_confirmed
+    }
+
+    /// Client: makes up for one lost packet of the last flight, which data is about to follow.
+    pub(crate) fn repeat_last_flight(&mut self) {
+        if let Some(handshake) = &mut self.handshake
+            && handshake.rtt().smoothed() > MAX_REPAIR_RTT
+        {
+            handshake.request_flight_copy();
+        }
     }
 
     pub(super) fn handle_handshake_done(&mut self, context: &mut EndpointContext) {

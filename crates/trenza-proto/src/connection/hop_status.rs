@@ -61,9 +61,11 @@ impl ConnectionRef<'_> {
             })
             .filter(|time| permitted().all(|each| !each.health.has_delivered_since(*time)));
         // The connections to a restarted gateway's successor keep the links healthy.
-        let is_superseded =
-            self.connection.is_draining() && !self.connection.is_peer_alive_since(Instant::ZERO);
-        let superseded_time = is_superseded.then(|| self.connection.last_received());
+        let has_check = !self.connection.is_peer_alive_since(Instant::ZERO);
+        let superseded_time = has_check.then(|| match self.connection.is_draining() {
+            true => self.connection.last_received(),
+            false => self.connection.liveness.check_overdue_time(),
+        });
         Some(HopStatus {
             overdue_duration: now - overdue_times.chain(superseded_time).min().unwrap_or(now),
             queue_delay: (link.rtt.smoothed().min(link.rtt.latest()))

@@ -63,6 +63,8 @@ pub(crate) struct Handshake {
     probe_count: u32,
     /// The least probe timeout while there is no RTT sample.
     min_initial_timeout: Duration,
+    /// Client: the Handshake flight is sent once more, right after its last datagram.
+    needs_flight_copy: bool,
     /// CRYPTO data waits for a turn in the link's queue.
     is_queued: bool,
     /// The datagrams that count against the link's congestion window.
@@ -101,6 +103,7 @@ impl Handshake {
                 Side::Client => Duration::ZERO,
                 Side::Server => SERVER_INITIAL_TIMEOUT,
             },
+            needs_flight_copy: false,
             is_queued: false,
             link_flight: Vec::new(),
             replacement_id: None,
@@ -121,6 +124,11 @@ impl Handshake {
 
     pub(crate) fn set_min_initial_timeout(&mut self, timeout: Duration) {
         self.min_initial_timeout = timeout;
+    }
+
+    /// Client: sends the last flight twice. The server drops every 1-RTT packet until it has that flight.
+    pub(crate) fn request_flight_copy(&mut self) {
+        self.needs_flight_copy = true;
     }
 
     pub(crate) fn set_replacement_id(&mut self, id: Option<ConnectionId>) {

@@ -83,6 +83,20 @@ fn probe_timer_starts_with_the_first_datagram_and_doubles() {
 }
 
 #[test]
+fn requested_copy_follows_the_last_flight_once() {
+    let mut client = create_handshake(Side::Client);
+    client.install_keys(HandshakeKeys::new_initial(&client.ids.remote, Side::Client));
+    client.queue_crypto(Level::Handshake, &[0; 1500]);
+    client.request_flight_copy();
+    let lengths = Vec::from_iter(
+        write_datagrams(&mut client, Instant::ZERO)
+            .iter()
+            .map(Vec::len),
+    );
+    assert_eq!((lengths.len(), &lengths[..2]), (4, &lengths[2..]));
+}
+
+#[test]
 fn crypto_data_is_reordered_within_the_buffer_limit() {
     let mut buffer = ReceiveBuffer::default();
     assert_eq!(reassemble_crypto(&mut buffer, 2, b"cd").unwrap(), b"");

@@ -92,6 +92,12 @@ impl Handshake {
                 self.last_ack_eliciting = now;
             }
         }
+        if let Some(space) = &mut self.spaces[1]
+            && !space.send.has_pending()
+            && std::mem::take(&mut self.needs_flight_copy)
+        {
+            space.send.resend_all();
+        }
         if let Some(amplification_budget) = &mut self.amplification_budget {
             *amplification_budget -= length as u64;
         }

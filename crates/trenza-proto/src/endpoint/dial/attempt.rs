@@ -278,6 +278,9 @@ impl Client {
                 });
             }
         }
+        if !connection.is_confirmed() {
+            connection.repeat_last_flight();
+        }
         connection.establish(&mut core.context, identity);
         if connection.has_exchanged_instances() {
             self.complete_notification(core, gateway);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use rand::RngExt;
 
 use super::echo_datagram::Nonce;
-use super::get_last_activity;
+use super::{compute_silence_deadline, get_last_activity};
 use crate::endpoint::Core;
 use crate::endpoint::client::Client;
 use crate::endpoint::directory::Gateways;
@@ -206,7 +206,12 @@ impl Client {
         let gateway = silent[rounds.connected_request_count % silent.len()];
         rounds.next_connected_time = next_time;
         rounds.connected_request_count += 1;
-        self.request_echo(core, prober, gateway, interface);
+        let links = &core.context.links;
+        let link = (links.find_on_interface(gateway, interface)).and_then(|id| links.get(id));
+        // On a link that has not failed, the reply would only precede the answer to its own probe.
+        if link.is_none_or(|link| compute_silence_deadline(link) <= now) {
+            self.request_echo(core, prober, gateway, interface);
+        }
         next_time
     }
 

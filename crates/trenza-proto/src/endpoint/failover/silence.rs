@@ -21,6 +21,8 @@ const MAX_DENSE_DELAY: Duration = Duration::from_millis(50);
 const SPARSE_TIMEOUT_COUNT: u32 = 3;
 /// On a long link, one timeout and this margin cover several probes.
 const MAX_SPARSE_MARGIN: Duration = Duration::from_millis(200);
+/// A short link fails about this long after its first timeout.
+const FAILURE_MARGIN: Duration = Duration::from_millis(200);
 /// The most that all of these delays add up to.
 const MAX_DELAY: Duration = Duration::from_secs(1);
 /// A failover after an echo reply takes five or six round trips. With a longer RTT, that passes the recovery bound.
@@ -56,7 +58,7 @@ impl Client {
         gateways.flat_map(|gateway| core.context.links.list_peer_links(gateway))
     }
 
-    /// Those of the primary and the standby whose regular links have all failed, and that have sent nothing since.
+    /// Those of the primary and the standby whose regular links, apart from long ones, have failed, and that have sent nothing since.
     /// A severe queue drops packets, and may let an echo request pass where the probes were lost.
     pub(super) fn list_silent_gateways(&self, core: &Core) -> Gateways {
         let (now, links) = (core.context.now, &core.context.links);
@@ -68,11 +70,12 @@ impl Client {
         };
         let mut gateways = self.list_connected_gateways(core);
         gateways.retain(|gateway| {
-            (self.gateways[*gateway].monitor.as_ref()).is_some_and(|monitor| {
-                monitor.shortfall == Shortfall::AllLinks
-                    && now >= monitor.start_time + delay
-                    && monitor.is_silent(links, *gateway)
-            })
+            now >= find_failure_beside_long_link(core, *gateway) + delay
+                || (self.gateways[*gateway].monitor.as_ref()).is_some_and(|monitor| {
+                    monitor.shortfall == Shortfall::AllLinks
+                        && now >= monitor.start_time + delay
+                        && monitor.is_silent(links, *gateway)
+                })
         });
         gateways
     }
@@ -164,10 +167,14 @@ impl Client {
     }
 
     /// After a rebinding, a gateway sends a challenge before it acknowledges anything. This is the time for that
-    /// exchange, if a gateway has sent a packet since `start`. One that receives nothing keeps sending too.
+    /// exchange, if a gateway has sent a packet since `start`. One that is busy or receives nothing keeps sending too,
+    /// so only a challenge counts on a long link, where the bound has no room for a needless delay.
     pub(super) fn compute_validation_delay(&self, core: &Core, start: Instant) -> Duration {
         let links = self.list_connected_links(core);
-        let heard = links.filter(|link| get_last_activity(link) > start);
+        let heard = links.filter(|link| match link.rtt.min() > MAX_ECHO_RTT {
+            true => link.health.last_challenge() - link.rtt.min() / 2 > start,
+            false => get_last_activity(link) > start,
+        });
         heard.map(Link::probe_timeout).min().unwrap_or_default()
     }
 
@@ -181,4 +188,19 @@ impl Client {
             links.request_probe(link, time);
         }
     }
+}
+
+/// About when a regular link to `gateway` failed, if that has a long one, which takes seconds more to fail, and
+/// no working link has had a packet since. `NEVER` otherwise.
+fn find_failure_beside_long_link(core: &Core, gateway: PeerId) -> Instant {
+    let links = || core.context.links.list_peer_links(gateway);
+    let regular = || links().filter(|link| !link.policy().backup);
+    if !regular().any(|link| link.rtt.min() > MAX_ECHO_RTT) {
+        return Instant::NEVER;
+    }
+    (regular().filter(|link| !link.is_working()))
+        .map(|link| link.health.unhealthy_since())
+        .filter(|time| links().all(|link| !link.is_working() || get_last_activity(link) <= *time))
+        .min()
+        .map_or(Instant::NEVER, |time| time + FAILURE_MARGIN)
 }

@@ -73,10 +73,13 @@ impl Client {
             && (self.reserve.dial == Some(dial)
                 // Beside an answering gateway, a search needs another standby for a class.
                 || purpose == Purpose::Search && (self.search.has_started() || !self.search.is_needed()));
-        // An older connection to the same node may belong to its previous process.
+        // An older connection to the same node may belong to its previous process, unless it still receives.
+        let midpoint = start_time + (core.context.now - start_time) / 2;
         let has_standby = self.standby.current.is_some_and(|standby| {
             core.is_answering(standby.gateway)
                 && (standby.start_time > start_time
+                    || (core.connections.get(standby.handle))
+                        .is_some_and(|each| each.is_peer_alive_since(midpoint))
                     || !self.directory.is_same_node(standby.gateway, gateway))
         });
         if !(is_surplus && has_standby) || self.directory.is_primary_node(gateway) {

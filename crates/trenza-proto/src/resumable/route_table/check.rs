@@ -43,6 +43,8 @@ const FAULT_CHECK_INTERVAL: RangeInclusive<Duration> =
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(1500);
 /// How often the endpoint is told that streams depend on the standby.
 const STANDBY_CLAIM_INTERVAL: Duration = Duration::from_secs(1);
+/// With a longer RTT, waiting for a timely answer after an outage passes the recovery bound.
+const MAX_SHORT_RTT: Duration = Duration::from_millis(150);
 /// A gateway is demoted at this many consecutive losses.
 const MAX_LOSS_COUNT: u32 = 3;
 /// More unacknowledged bytes in front of a probe are a backlog.
@@ -236,6 +238,28 @@ impl RouteCheck {
             && !std::mem::replace(&mut attachment.is_request_delayed, true)
     }
 
+    /// An attachment whose gateway keeps acknowledging, while the endpoint suspects that of the silent route.
+    /// After an outage, the stream's own answer comes several round trips later. A reported queue explains a silence.
+    pub fn find_acknowledged_attachment<'a, P>(
+        &self,
+        pipes: &mut impl Pipes<P>,
+        attachments: &'a [Attachment<P>],
+    ) -> Option<&'a Attachment<P>> {
+        let own = (self.hop).filter(|hop| hop.is_suspected && self.is_route_silent())?;
+        if own.is_overloaded || own.is_other_overloaded {
+            return None;
+        }
+        attachments.iter().find(|other| {
+            other.is_established
+                && other.route != self.route
+                && (pipes.get_hop_status(&other.pipe)).is_some_and(|hop| {
+                    hop.overdue_duration.is_zero()
+                        && hop.silence < own.silence
+                        && hop.min_rtt > MAX_SHORT_RTT
+                })
+        })
+    }
+
     /// Returns the primary's route if it has lost `comparison`. The gateway of `new_route` has just completed
     /// a handshake, which is an answer too. A stream that `is_replaced` needs no fault besides its lateness.
     pub fn judge<P>(
@@ -251,7 +275,9 @@ impl RouteCheck {
         let winner = (comparison.find_winner(attachments))
             .map(|(index, time)| (&attachments[index], time))
             .filter(|(winner, _)| !winner.probe.is_overdue() && winner.route != Some(route));
+        let acknowledged = self.find_acknowledged_attachment(pipes, attachments);
         let (winner, loss_time) = match (winner, fault) {
+            _ if acknowledged.is_some() => (acknowledged?.route?, now),
             (Some((winner, _)), _) if is_replaced => (winner.route?, now),
             (Some((winner, time)), Some(Fault::Slow)) => {
                 let is_overloaded =
@@ -400,7 +426,13 @@ impl RouteCheck {
     fn compute_check_time<P>(&self, now: Instant, attachment: &Attachment<P>) -> Instant {
         if let Some(start) = self.fault_start {
             let range = FAULT_CHECK_INTERVAL;
-            return now + ((now - start) / 4).clamp(*range.start(), *range.end());
+            // No event tells the stream that the endpoint has come to suspect a silent gateway.
+            let is_long = self.hop.is_some_and(|hop| hop.min_rtt > MAX_SHORT_RTT);
+            let max_interval = match is_long && self.is_route_silent() {
+                true => ANSWER_MARGIN,
+                false => *range.end(),
+            };
+            return now + ((now - start) / 4).clamp(*range.start(), max_interval);
         }
         let next_time = now + ANSWER_MARGIN;
         let answer_time =

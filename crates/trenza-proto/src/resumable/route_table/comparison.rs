@@ -48,6 +48,11 @@ impl Comparison {
         Some((index?, time))
     }
 
+    /// Makes the attachment with `sequence` the winner, unless there is one.
+    pub fn offer_winner(&mut self, now: Instant, sequence: u64) {
+        self.winner.get_or_insert((sequence, now));
+    }
+
     /// When an answer that has arrived starts to count.
     pub fn next_timeout(&self) -> Instant {
         self.next_timeout

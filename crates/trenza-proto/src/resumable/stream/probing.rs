@@ -108,6 +108,10 @@ impl<P> Stream<P> {
         let Some(check) = &mut router.check else {
             return false;
         };
+        let acknowledged = check.find_acknowledged_attachment(pipes, &self.attachments);
+        if let Some((comparison, other)) = self.comparison.as_mut().zip(acknowledged) {
+            comparison.offer_winner(now, other.sequence);
+        }
         let lost_route = (self.comparison.as_ref()).and_then(|comparison| {
             check.judge(
                 now,
