@@ -6,6 +6,6 @@
 
 **Cause.** Probably, by the code: the queue that is presumed after the pause defers hedges until the primary is suspected, and `get_earliest_probe_time` spaces the three probes that suspicion needs.
 
-**Still open.** No fix has been tried.
+**It no longer reproduces.** 10 of 10 runs pass. With pauses of 0.8 to 2.5 s, and a crash up to 0.6 s later, 15 more runs stalled for 0.73 to 0.91 s. The change that ended it was not bisected.
 
-**Test.** `crash_after_pause_of_standby` is the expected failure. It depends on timing, so its marker accepts both results.
+**Test.** `crash_after_pause_of_standby` depends on timing, so its marker accepts both results.

@@ -6,6 +6,6 @@
 
 **Cause.** Probably df47662, with which the standby learns of a rebinding later. The longer queue report of 374a5f4 may contribute. This was read from the code, and not bisected.
 
-**Still open.** No fix has been tried.
+**Still open.** That case now passes 10 of 10 runs. A crash 0.1 s after the rebinding stalls a feed for 1.49 to 1.55 s in 12 of 12, and for 0.5 s without the pause. One 0.4 s after it passed twice. No fix has been tried.
 
-**Test.** `crash_after_rebinding_and_queue_report` is the expected failure. It depends on timing, so its marker accepts both results.
+**Test.** `crash_at_rebinding_after_queue_report` is the expected failure, and `crash_after_rebinding_and_queue_report` the first case. They depend on timing, so their markers accept both results.
