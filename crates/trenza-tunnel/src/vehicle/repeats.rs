@@ -12,7 +12,7 @@ use trenza_proto::Instant;
 
 use crate::flow::{Direction, FlowKey};
 use crate::packet::{OwnedPacket, Packet};
-use crate::segments::{MAX_SEGMENT_AGE, Segments};
+use crate::segments::{MAX_SEGMENT_AGE, Retention, SegmentState, Segments};
 
 const REPEAT_INTERVAL: Duration = Duration::from_millis(250);
 const REPEAT_TIMEOUT: Duration = Duration::from_secs(12);
@@ -48,6 +48,12 @@ impl Repeats {
     /// Keeps `packet` for [`send_lost`](Self::send_lost), if it is TCP.
     pub fn record_loss(&mut self, now: Instant, packet: &Packet) {
         self.lost.insert_waiting(now, packet, MAX_LOST_BYTES);
+    }
+
+    /// Like [`record_loss`](Self::record_loss), but it also keeps the earlier segments of that flow.
+    pub fn record_feed_loss(&mut self, now: Instant, packet: &Packet) {
+        let limits = (Retention::All, MAX_LOST_BYTES);
+        (self.lost).insert_packet(now, packet, (SegmentState::Held, 0), limits);
     }
 
     pub fn record_losses(&mut self, now: Instant, packets: Vec<OwnedPacket>) {

@@ -191,8 +191,10 @@ impl<O: StreamOpener> Uplink<O> {
         }
         if now - *self.failure_time.get_or_insert(now) >= SESSION_TIMEOUT {
             edge.refuse_packet(now, &packet, Refusal::Unreachable, device);
-            if !packet.is_opening() {
-                self.repeats.record_loss(now, &packet);
+            match self.find_class(&packet) {
+                _ if packet.is_opening() => {}
+                Class::Realtime => self.repeats.record_feed_loss(now, &packet),
+                _ => self.repeats.record_loss(now, &packet),
             }
         } else if self.waiting_bytes >= MAX_WAITING_BYTES {
             edge.counters.record_drop(DropReason::Overflow);

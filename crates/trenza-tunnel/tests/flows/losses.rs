@@ -134,6 +134,21 @@ fn only_a_missing_segment_that_was_overtaken_gets_the_later_timestamp() {
 }
 
 #[test]
+fn a_feed_keeps_all_its_segments_while_no_hub_runs() {
+    let testbed = &mut direct::Testbed::without_session();
+    let segments = build_segments(list_hosts()[0].uplink(5000, FEED_PORT), 8);
+    // The last one is a retransmission.
+    for segment in segments.iter().chain(&segments[..1]) {
+        testbed.send_uplink(segment);
+        testbed.advance(Duration::from_secs(1));
+    }
+    testbed.vehicle.set_hubs(testbed.now, &[HubId(0)]);
+    testbed.advance(Duration::ZERO);
+    testbed.deliver();
+    assert!(testbed.hub_device.take_packets() == segments);
+}
+
+#[test]
 fn a_feeds_segments_move_to_the_next_hub_after_an_outage() {
     let testbed = &mut simulated::Testbed::new(&[build_link(10_000, 30, 0.0)], 30, 2, 0);
     let segments = build_segments(open_flow(testbed, FEED_PORT), 5);
