@@ -21,6 +21,8 @@ use crate::packet::{OwnedPacket, Packet, Tcp};
 /// How long any device may be probed once the saved entries are lost. An idle connection's keep-alive is due by then
 /// (RFC 9293 section 3.8.4).
 const LOST_ENTRIES_PERIOD: Duration = Duration::from_hours(3);
+/// A segment that starts further from the device's acknowledgment number may be forged, so its timestamp is ignored.
+const MAX_TIMESTAMP_DISTANCE: u32 = 64 << 10;
 /// A feed's connection is saved at its second scan, so that short ones cause no write.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -69,6 +71,8 @@ pub(super) struct Connection {
     has_ended: [bool; 2],
     /// The latest of each [`Direction`].
     acknowledgments: [Option<Acknowledgment>; 2],
+    /// The greatest timestamp of the backend's segments near the device's acknowledgment number.
+    max_timestamp: Option<u32>,
     /// The device's.
     pub earlier_numbers: EarlierNumbers,
     /// Whether an earlier process may have had it.
@@ -123,6 +127,24 @@ impl Connection {
             *next = Some(end);
         }
         self.has_ended[direction as usize] |= tcp.is_fin;
+        let is_near = |device: Acknowledgment| {
+            start
+                .wrapping_sub(device.number)
+                .cast_signed()
+                .unsigned_abs()
+                <= MAX_TIMESTAMP_DISTANCE
+        };
+        if direction == Direction::Downlink
+            && self
+                .get_acknowledgment(Direction::Uplink)
+                .is_some_and(is_near)
+            && let Some([timestamp, _]) = packet.find_timestamps()
+            && self
+                .max_timestamp
+                .is_none_or(|max| !is_slightly_later(max, timestamp))
+        {
+            self.max_timestamp = Some(timestamp);
+        }
         let latest = &mut self.acknowledgments[direction as usize];
         *latest = Acknowledgment::from_packet(packet).or(*latest);
     }
@@ -254,15 +276,17 @@ impl Connections {
             .filter(|tcp| count > 0 && !tcp.is_syn);
         let connection =
             tcp.and_then(|_| self.answered.get(&packet.get_flow(Direction::Downlink)))?;
-        let [Some(device), Some(backend)] = connection.acknowledgments else {
-            return None;
-        };
+        let device = connection.get_acknowledgment(Direction::Uplink)?;
         let is_missing = is_after(start.wrapping_add(count), device.number)
             && !is_after(start, connection.get_next_sequence(Direction::Downlink)?);
-        let ([_, echo], [latest, _]) = device.timestamps.zip(backend.timestamps)?;
-        let timestamp = if is_after(echo, latest) { echo } else { latest };
+        let ([_, echo], max) = device.timestamps.zip(connection.max_timestamp)?;
+        let timestamp = if is_slightly_later(echo, max) {
+            echo
+        } else {
+            max
+        };
         let [own, _] = packet.find_timestamps()?;
-        (is_missing && is_after(timestamp, own)).then_some(timestamp)
+        (is_missing && is_slightly_later(timestamp, own)).then_some(timestamp)
     }
 
     /// Whether the server's port of `flow` has accepted a connection from the other host.
@@ -411,4 +435,9 @@ impl Connections {
         }
         insert_entry(&mut self.answered, flow, connection);
     }
+}
+
+/// A greater difference than 17 minutes of milliseconds is no reordering. The clock may have wrapped in an idle period.
+fn is_slightly_later(timestamp: u32, other: u32) -> bool {
+    (1..1 << 20).contains(&timestamp.wrapping_sub(other))
 }

@@ -123,8 +123,16 @@ fn only_a_missing_segment_that_was_overtaken_gets_the_later_timestamp() {
     let options = [TcpOptionElement::Timestamp(1, 5)];
     let acknowledgment = ends.reverse().start_tcp(1).ack(1001).options(&options);
     testbed.send_uplink(&finish_tcp(acknowledgment.unwrap(), b""));
-    // The device has the first segment, and the last one lies beyond what the backend has sent.
-    for (index, timestamp, expected) in [(3, 9, 9), (1, 6, 9), (2, 7, 9), (0, 4, 4), (9, 3, 3)] {
+    // The device has the first segment, segment 9 follows a gap, and segment 900 is far outside its window.
+    for (index, timestamp, expected) in [
+        (3, 9, 9),
+        (1, 6, 9),
+        (0, 4, 4),
+        (2, 7, 9),
+        (9, 3, 3),
+        (900, 50, 50),
+        (1, 6, 9),
+    ] {
         let received = testbed.send_downlink(&build_stamped_segment(ends, index, timestamp));
         assert!(
             received == [build_stamped_segment(ends, index, expected)],
