@@ -18,6 +18,15 @@ Two more sources cover a file that is lost or not yet written:
 | The same reset for present and absent devices | It resets a live connection whose device answers late, and the probes still reach the LAN |
 | Probes after every start with an empty state directory | That is every first start |
 
+An independent check of this fix, by a model, found four faults in it:
+
+| Fault | Fix |
+| --- | --- |
+| After a router's reboot, its NAT answered the agent's own probe with a reset, which ended a listed connection | A reset without ACK within 1 s of such a probe is dropped |
+| Each short connection to a new port rewrote the file: 590 MB a day with passive FTP | Only a server with a connection that is open at a scan, once a second, is saved, and at most 512 |
+| A segment that had waited for its connector's record drew no probe | It is handled again in any case |
+| An outdated file counted as complete | A full disk removes it. One that release 0.5 has ignored after a rollback is **not** detected |
+
 **Cost.** A server that a device has used can still tell from that port whether the device is up. With an empty state directory and a connector that has restarted too, a connection whose device
 only receives waits until the device sends. A stop now always writes the file.
 

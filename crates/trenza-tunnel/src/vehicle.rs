@@ -248,7 +248,15 @@ impl<O: StreamOpener> Flows<O> {
     fn handle_outbound(&mut self, now: Instant, packet: Packet, device: &mut impl PacketWriter) {
         let held_segments = self.probes.take_segments(&packet);
         let flow = packet.get_flow(Direction::Uplink);
-        if (packet.headers.get_tcp()).is_some_and(|tcp| tcp.is_reset || tcp.is_syn) {
+        if let Some(tcp) = (packet.headers.get_tcp()).filter(|tcp| tcp.is_reset || tcp.is_syn) {
+            // A router's NAT or firewall may answer the tunnel's own probe like this, although the connection lives.
+            let is_answer = tcp.is_reset && tcp.acknowledgment.is_none();
+            if is_answer
+                && self.recovery.record_refusal(now, &flow)
+                && !self.probes.holds_data(&packet)
+            {
+                return;
+            }
             self.recovery.remove_check(&flow);
         }
         match self.filter.check_outbound(now, &packet, &self.options) {
@@ -309,10 +317,8 @@ impl<O: StreamOpener> Flows<O> {
     }
 
     fn release_segments(&mut self, now: Instant, flow: FlowKey, device: &mut impl PacketWriter) {
-        if self.filter.connections.find_connection(&flow).is_some() {
-            for (key, mut segment) in self.probes.take_matching(|other| *other == flow) {
-                self.handle_inbound(now, key, segment.as_packet(), device);
-            }
+        for (key, mut segment) in self.probes.take_matching(|other| *other == flow) {
+            self.handle_inbound(now, key, segment.as_packet(), device);
         }
     }
 
@@ -321,7 +327,7 @@ impl<O: StreamOpener> Flows<O> {
         if self.filter.connections.has_server(&flow) {
             return;
         }
-        self.filter.connections.insert_service(&flow);
+        self.filter.connections.insert_service(&flow, false);
         let matches =
             |other: &FlowKey| (other.local.0, other.remote) == (flow.local.0, flow.remote);
         for (key, mut segment) in self.probes.take_matching(matches) {

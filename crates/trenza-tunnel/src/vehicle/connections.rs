@@ -23,6 +23,8 @@ use crate::packet::{OwnedPacket, Packet, Tcp};
 const LOST_ENTRIES_PERIOD: Duration = Duration::from_hours(3);
 /// A segment that starts further from the device's acknowledgment number may be forged, so its timestamp is ignored.
 const MAX_TIMESTAMP_DISTANCE: u32 = 64 << 10;
+/// Bounds each write to a router's flash.
+const MAX_SAVED_SERVICE_COUNT: usize = 512;
 /// A feed's connection is saved at its second scan, so that short ones cause no write.
 const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -77,7 +79,7 @@ pub(super) struct Connection {
     pub earlier_numbers: EarlierNumbers,
     /// Whether an earlier process may have had it.
     pub is_inferred: bool,
-    /// The scans that have found it open, if it is a feed's.
+    /// The scans that have found it open.
     scan_count: u8,
 }
 
@@ -156,7 +158,8 @@ pub(super) struct Connections {
     unanswered: LinkedHashMap<FlowKey, Connection>,
     answered: LinkedHashMap<FlowKey, Connection>,
     listeners: LinkedHashMap<(SocketAddr, IpAddr), u8>,
-    services: LinkedHashMap<(IpAddr, SocketAddr), ()>,
+    /// Whether a scan has found a connection to it open. Only those are saved.
+    services: LinkedHashMap<(IpAddr, SocketAddr), bool>,
     pub has_unsaved_entry: bool,
     /// Until then, `listeners` and `services` may lack the ports of open connections.
     incomplete_time: Instant,
@@ -184,7 +187,7 @@ impl Connections {
                     self.record_lost_entries(now, Duration::from_secs(remaining_s));
                 }
                 EntryKind::Service { local, remote } => {
-                    insert_entry(&mut self.services, (local, remote), ());
+                    insert_entry(&mut self.services, (local, remote), true);
                 }
                 EntryKind::Connection {
                     local,
@@ -222,8 +225,19 @@ impl Connections {
                 remote,
                 dscp,
             });
-        let services =
-            (self.services.keys()).map(|&(local, remote)| EntryKind::Service { local, remote });
+        // Those of open connections follow the older ones, and so are the last to yield.
+        let mut services = LinkedHashMap::new();
+        let lasting =
+            (self.services.iter()).filter_map(|(key, is_lasting)| is_lasting.then_some(*key));
+        let opened = (self.answered.iter())
+            .filter(|(_, each)| each.is_open() && each.inbound_dscp.is_none());
+        for key in lasting.chain(opened.map(|(flow, _)| (flow.local.0, flow.remote.into()))) {
+            services.insert(key, ());
+        }
+        let services = (services
+            .keys()
+            .skip(services.len().saturating_sub(MAX_SAVED_SERVICE_COUNT)))
+        .map(|&(local, remote)| EntryKind::Service { local, remote });
         let find_backend = |each: &Connection| each.get_acknowledgment(Direction::Downlink);
         let open = (self.list_open()).filter_map(|(flow, each)| Some((*flow, find_backend(each)?)));
         let restored =
@@ -245,7 +259,7 @@ impl Connections {
         entries.map(SavedEntry).collect()
     }
 
-    /// Sets `has_unsaved_entry` once a connection lasts that `is_feed`, which gets its flow and its DSCP.
+    /// Sets `has_unsaved_entry` once a connection lasts that has a new server, or that `is_feed` by its flow and DSCP.
     pub fn scan_feeds(&mut self, now: Instant, is_feed: impl Fn(&FlowKey, u8) -> bool) {
         if now < self.scan_time {
             return;
@@ -253,12 +267,18 @@ impl Connections {
         let previous_time = std::mem::replace(&mut self.scan_time, now + SCAN_INTERVAL);
         self.has_unsaved_entry |=
             previous_time < self.incomplete_time && self.incomplete_time <= self.scan_time;
-        for (flow, connection) in self.answered.iter_mut().rev().take(MAX_RESTORED_COUNT) {
+        let mut opened_flows = Vec::new();
+        for (flow, connection) in self.answered.iter_mut().filter(|(_, each)| each.is_open()) {
+            connection.scan_count = connection.scan_count.saturating_add(1);
             let mut states = connection.acknowledgments.into_iter().flatten();
-            if connection.is_open() && states.any(|state| is_feed(flow, state.dscp)) {
-                connection.scan_count = connection.scan_count.saturating_add(1);
-                self.has_unsaved_entry |= connection.scan_count == 2;
+            match connection.scan_count {
+                1 => opened_flows.extend(connection.inbound_dscp.is_none().then_some(*flow)),
+                2 => self.has_unsaved_entry |= states.any(|state| is_feed(flow, state.dscp)),
+                _ => {}
             }
+        }
+        for flow in opened_flows {
+            self.insert_service(&flow, true);
         }
     }
 
@@ -306,7 +326,7 @@ impl Connections {
     /// Records a connection of an earlier process, of which only a hub may know.
     pub fn record_former(&mut self, flow: &FlowKey, dscp: u8, options: &VehicleOptions) {
         if !self.has_server(flow) && !is_listed(&options.inbound, flow, dscp) {
-            self.insert_service(flow);
+            self.insert_service(flow, true);
         }
     }
 
@@ -414,10 +434,11 @@ impl Connections {
         }
     }
 
-    pub fn insert_service(&mut self, flow: &FlowKey) {
+    pub fn insert_service(&mut self, flow: &FlowKey, is_lasting: bool) {
         let key = (flow.local.0, flow.remote.into());
-        self.has_unsaved_entry |= !self.services.contains_key(&key);
-        insert_entry(&mut self.services, key, ());
+        let was_lasting = self.services.get(&key) == Some(&true);
+        self.has_unsaved_entry |= is_lasting && !was_lasting;
+        insert_entry(&mut self.services, key, is_lasting || was_lasting);
     }
 
     fn list_open(&self) -> impl Iterator<Item = (&FlowKey, &Connection)> {
@@ -431,7 +452,7 @@ impl Connections {
             self.has_unsaved_entry |= self.listeners.get(&key) != Some(&dscp);
             insert_entry(&mut self.listeners, key, dscp);
         } else {
-            self.insert_service(&flow);
+            self.insert_service(&flow, false);
         }
         insert_entry(&mut self.answered, flow, connection);
     }

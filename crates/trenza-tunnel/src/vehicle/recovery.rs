@@ -58,6 +58,8 @@ struct Check {
     delay_time: Option<Instant>,
     /// Whether the backend has been probed.
     has_probed: bool,
+    /// Whether a probe of the device has drawn a RST.
+    is_refused: bool,
     start_time: Instant,
     /// For each [`Direction`], the probes so far and the time of the next.
     probes: [(u32, Instant); 2],
@@ -114,12 +116,22 @@ impl Recovery {
         }
     }
 
+    /// Records a RST from the device's side. Returns whether it may answer a recent probe, of which none follows then.
+    pub fn record_refusal(&mut self, now: Instant, flow: &FlowKey) -> bool {
+        self.checks.get_mut(flow).is_some_and(|check| {
+            let (count, next_time) = check.probes[Direction::Downlink as usize];
+            check.is_refused |= count > 0 && now < next_time + PROBE_INTERVAL;
+            count > 0 && now < next_time + PROBE_INTERVAL
+        })
+    }
+
     pub fn remove_check(&mut self, flow: &FlowKey) {
         self.checks.remove(flow);
     }
 
     pub fn list_connections(&self) -> impl Iterator<Item = (FlowKey, Acknowledgment)> {
-        (self.checks.iter()).map(|(flow, check)| (*flow, check.backend))
+        (self.checks.iter().filter(|(_, check)| !check.is_refused))
+            .map(|(flow, check)| (*flow, check.backend))
     }
 
     /// Offers a builder of each due probe to `send`, which returns whether it has sent it.
@@ -150,7 +162,12 @@ impl Recovery {
                 ),
                 None => build_device_probe(flow, backend),
             };
-            if now >= time && count < MAX_PROBE_COUNT && send(flow, direction, &build_request) {
+            let may_send = answered.is_some() || !check.is_refused;
+            if may_send
+                && now >= time
+                && count < MAX_PROBE_COUNT
+                && send(flow, direction, &build_request)
+            {
                 check.probes[direction as usize] = (count + 1, now + PROBE_INTERVAL);
                 check.has_probed |= direction == Direction::Uplink;
             }
@@ -248,6 +265,7 @@ impl Recovery {
             awaits_hub: false,
             delay_time: None,
             has_probed: false,
+            is_refused: false,
             start_time: now,
             probes: [(0, now); 2],
         })

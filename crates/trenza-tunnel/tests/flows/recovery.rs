@@ -223,3 +223,43 @@ fn a_feeds_connection_is_saved_only_once_it_has_lasted() {
         );
     }
 }
+
+#[test]
+fn a_reset_that_answers_the_tunnels_own_probe_does_not_reach_the_backend() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(LISTED_PORT, 80));
+    testbed.send_uplink(&ends.build_segment(1, b"sample"));
+    testbed.send_downlink(&ends.reverse().build_segment(1, b""));
+    testbed.crash_vehicle();
+    assert!(!testbed.vehicle_device.take_packets().is_empty());
+    for _ in 0..10 {
+        assert!(testbed.send_uplink(&ends.build_reset(1)).is_empty());
+    }
+    testbed.advance(Duration::from_secs(2));
+    assert_eq!(testbed.send_uplink(&ends.build_reset(1)).len(), 1);
+}
+
+#[test]
+fn a_short_connection_to_a_new_server_causes_no_write() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(40000, 80));
+    testbed.send_uplink(&ends.build_segment(1, b"request"));
+    testbed.send_uplink(&ends.build_reset(8));
+    testbed.advance(Duration::from_secs(2));
+    assert!(
+        testbed.vehicle.take_changed_entries().is_none()
+            && testbed.vehicle.list_entries().is_empty()
+    );
+}
+
+#[test]
+fn a_segment_draws_a_probe_after_the_unanswered_ones_of_a_restart() {
+    let (testbed, ends) = (&mut Testbed::new(), list_hosts()[0].uplink(40000, 80));
+    testbed.send_uplink(&ends.build_segment(1, b"sample"));
+    testbed.send_downlink(&ends.reverse().build_segment(1, b""));
+    let entries = testbed.vehicle.list_entries();
+    let testbed = &mut Testbed::new();
+    testbed.restart_with_entries(build_vehicle_options(), Some(&entries));
+    (0..30).for_each(|_| testbed.advance(Duration::from_secs(1)));
+    testbed.send_downlink(&ends.reverse().build_segment(1, b"order"));
+    testbed.advance(Duration::from_millis(50));
+    assert_eq!(testbed.vehicle_device.take_packets().len(), 1);
+}

@@ -1,6 +1,7 @@
 //! Keeps the tunnel's TCP connections and their servers' ports across restarts, so that those continue and `inbound` still applies.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -15,7 +16,7 @@ const WRITE_SPACING: Duration = Duration::from_secs(30);
 const BURST_COUNT: u32 = 16;
 
 /// The lock keeps an earlier list from replacing a later one.
-pub struct ListenerFile(Mutex<StateFile>);
+pub struct ListenerFile(Mutex<StateFile>, PathBuf);
 
 impl ListenerFile {
     /// The entries are `None` if an earlier process has used `state_directory`, and has left none that can be read.
@@ -23,12 +24,15 @@ impl ListenerFile {
         let (file, entries) = StateFile::open::<Option<_>>(state_directory.join(FILE_NAME));
         let is_first_start = || !state_directory.join("usage.json").exists();
         let entries = entries.or_else(|| is_first_start().then(Vec::new));
-        (Self(Mutex::new(file)), entries)
+        (
+            Self(Mutex::new(file), state_directory.join(FILE_NAME)),
+            entries,
+        )
     }
 
     pub async fn save_entries(&self, tunnel: &VehicleTunnel) {
         let file = self.0.lock().await;
-        file.save(tunnel.list_entries()).await;
+        self.write_entries(&file, tunnel.list_entries()).await;
     }
 
     /// Returns whether there was a change.
@@ -37,8 +41,23 @@ impl ListenerFile {
         let Some(entries) = tunnel.take_changed_entries() else {
             return false;
         };
-        file.save(entries).await;
+        self.write_entries(&file, entries).await;
         true
+    }
+
+    /// On a full disk it removes the outdated file, which the next process would take for complete.
+    async fn write_entries(&self, file: &StateFile, entries: Vec<SavedEntry>) {
+        let Err(error) = file.try_save(entries).await else {
+            return;
+        };
+        tracing::warn!(%error, "cannot save a state file");
+        let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+        if matches!(
+            kind,
+            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        ) {
+            drop(tokio::fs::remove_file(&self.1).await);
+        }
     }
 
     /// Never returns. `is_empty` says that the process has started without entries.
