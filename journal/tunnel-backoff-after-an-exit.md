@@ -31,8 +31,9 @@ That end gets 15 ICMP errors, each of which undoes one backoff in Linux (RFC 606
 | --- | --- | --- | --- |
 | Before | 49 | 8 | 7.9, 7.3, 1.9, 10.1, 1.4, 4.3, 19.1, 2.8 |
 | After | 36 | 7 | 3.1, 2.3, none, 3.1, 3.0, 10.4, 5.7, 4.4 |
+| With the later fixes of timestamps and of a feed's copies | 37 | 7 | 5.2, 30.3, none, 3.0, 3.0, 7.2, 11.9, 2.9 |
 
-Those that were read follow overlapping faults. Some delay UDP too, and so lie in the failover of gateways. One seed had a wait of 30 s in one of six runs before, and in two of six after; see the last kinds below.
+Those that were read follow overlapping faults. Some delay UDP too, and so lie in the failover of gateways. One seed had a wait of 30 s in one of six runs before, and in three of seven after; see the last kinds below.
 
 ## Cost
 
