@@ -11,6 +11,8 @@ ENTRIES = [
     create_regression("credentials.check_dial_to_address_from_vehicle"),
     create_check("credentials.check_shared_certificate_without_coverage", "the silent process is taken for dead", strict=True),
     create_regression("resets.check_new_node_id_in_copied_directory"),
+    create_regression("resets.check_feed_at_cut_during_outage"),
+    create_regression("resets.check_feed_at_outage_during_cut"),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
 ]
 # fmt: on

@@ -3,6 +3,7 @@
 //! Invariant: a verdict rests on the reports of all gateways that answer, each of them made after the
 //! inquiry began. A gateway is left out only once others have completed several round trips during
 //! its pending query, so neither the vehicle's outage nor its RTT counts as a connector's silence.
+//! Connections recover from an outage at different times, so no verdict leaves one out during that recovery.
 
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,8 @@ const ROUND_TRIP_COUNT: usize = 3;
 const LEAD_TIME: Duration = Duration::from_millis(300);
 /// The longest wait for one gateway's answer. It covers a pause of 1.5 s.
 const MAX_ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The end of a gateway's timeout moves by less than this between two reports that were not delayed.
+const MAX_REPORT_JITTER: Duration = Duration::from_millis(200);
 
 /// Identifies one of the vehicle's gateways within an inquiry.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
@@ -70,6 +73,12 @@ pub struct Inquiry {
     lacks_alternative: bool,
     /// Whether one gateway has heard the connector although another had given it up, as in a partition.
     is_fault_partial: bool,
+    /// When the first query since the latest answer of any gateway was sent.
+    unanswered_query_time: Option<Instant>,
+    /// Until when gateways may be late because of the vehicle's outage.
+    recovery_end: Option<Instant>,
+    /// Whether a dial for [`Route::Further`] has spanned a long outage, and so has backed off or failed.
+    is_dial_outdated: bool,
 }
 
 #[derive(Default)]
@@ -135,6 +144,9 @@ impl Inquiry {
             has_failed: false,
             lacks_alternative: false,
             is_fault_partial: false,
+            unanswered_query_time: None,
+            recovery_end: None,
+            is_dial_outdated: false,
         }
     }
 
@@ -154,6 +166,20 @@ impl Inquiry {
             ..Gateway::default()
         };
         self.gateways.insert(route, gateway);
+    }
+
+    /// The gateway of [`Route::Further`] has completed its handshake, so it is reachable.
+    pub fn record_handshake(&mut self, now: Instant) {
+        if let Some(gateway) = self.gateways.get_mut(&Route::Further)
+            && let Some(&dial_time) = gateway.pending_query_times.front()
+        {
+            gateway.answer_timeout = now - dial_time + MAX_ANSWER_TIMEOUT;
+        }
+    }
+
+    /// Returns true once after each long outage. A dial without a connection must then start again.
+    pub fn take_redial_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_dial_outdated)
     }
 
     /// Call it before the gateway of `route` is replaced. Returns whether it has become [`Route::Replaced`],
@@ -224,6 +250,14 @@ impl Inquiry {
                 .filter(|each| each.get_state() == Some(ConnectorState::Answering))
                 .for_each(|each| each.answer_timeout = MAX_ANSWER_TIMEOUT);
         }
+        let query_delay = self.take_query_delay(now, report);
+        self.is_dial_outdated |= query_delay >= MAX_ANSWER_TIMEOUT / 2;
+        // A retransmission timer that has doubled in an outage can take as long again, and so can one loss.
+        let delay = query_delay.max(self.measure_report_delay(now, route, report));
+        if !delay.is_zero() {
+            let end = now + MAX_ANSWER_TIMEOUT.min(2 * delay);
+            self.recovery_end = self.recovery_end.max(Some(end));
+        }
         let Some(gateway) = self.gateways.get_mut(&route) else {
             return;
         };
@@ -268,6 +302,36 @@ impl Inquiry {
         }
     }
 
+    /// By how much all gateways together have been silent for longer than a round trip and a lost packet.
+    fn take_query_delay(&mut self, now: Instant, report: ConnectorReport) -> Duration {
+        let query_time = self.unanswered_query_time.take_if(|_| report.is_answer);
+        (query_time.zip(self.round_trips[0])).map_or(Duration::ZERO, |(time, (start, end))| {
+            (now - time).saturating_sub(2 * (end - start) + QUERY_INTERVAL)
+        })
+    }
+
+    /// How late the news of a silence has arrived, as `report` shows. An ended timeout hides the silence's length.
+    fn measure_report_delay(
+        &self,
+        now: Instant,
+        route: Route,
+        report: ConnectorReport,
+    ) -> Duration {
+        let ConnectorState::Silent { failover_in_ms } = report.state else {
+            return Duration::ZERO;
+        };
+        let deadline = now + Duration::from_millis(failover_in_ms.into());
+        let previous = self.gateways.get(&route).and_then(Gateway::get_timeout);
+        match previous.map(|(previous, _)| previous.saturating_duration_since(deadline)) {
+            None if failover_in_ms == 0 && !self.has_fault() => MAX_ANSWER_TIMEOUT,
+            Some(delay) if delay > MAX_REPORT_JITTER => match failover_in_ms {
+                0 if !report.is_answer => MAX_ANSWER_TIMEOUT,
+                _ => delay,
+            },
+            _ => Duration::ZERO,
+        }
+    }
+
     /// Whether a verdict is being sought. Valid after `poll_action`.
     pub fn is_active(&self) -> bool {
         self.goal.is_some_and(|(_, start)| !self.is_heard(start))
@@ -308,6 +372,7 @@ impl Inquiry {
         }
         let (_, route) = self.find_next_query().filter(|(time, _)| *time <= now)?;
         (self.gateways.get_mut(&route)?.pending_query_times).push_back(now);
+        self.unanswered_query_time.get_or_insert(now);
         Some(Action::Query(route))
     }
 
@@ -336,7 +401,7 @@ impl Inquiry {
             // A replaced gateway leaves a moment without a report of the fault.
             self.is_fault_partial &= self.gateways.len() < 2
                 || (self.gateways.values()).any(|gateway| gateway.report.is_none());
-            self.goal = None;
+            (self.goal, self.unanswered_query_time) = (None, None);
             (self.gateways.values_mut())
                 .for_each(|gateway| gateway.answer_timeout = Duration::ZERO);
             return None;
@@ -359,10 +424,22 @@ impl Inquiry {
     }
 
     fn list_reachable(&self) -> impl Iterator<Item = (Route, &Gateway)> + Clone {
+        // No gateway can hear a process that has ended.
+        let has_ended =
+            (self.gateways.values()).any(|each| each.get_state() == Some(ConnectorState::Ended));
+        self.list_not_outpaced(self.recovery_end.filter(|_| !has_ended))
+    }
+
+    /// Leaves no gateway out until a query from `min_time` or later has been answered.
+    fn list_not_outpaced(
+        &self,
+        min_time: Option<Instant>,
+    ) -> impl Iterator<Item = (Route, &Gateway)> + Clone {
         let [latest, .., earliest] = self.round_trips.map(|each| Some(each?.0));
         let is_outpaced = move |gateway: &Gateway| {
             (gateway.pending_query_times.front()).is_some_and(|&time| {
-                earliest >= Some(time) && latest >= Some(time + gateway.answer_timeout)
+                earliest >= Some(time)
+                    && latest >= min_time.max(Some(time + gateway.answer_timeout))
             })
         };
         (self.gateways.iter())
@@ -382,10 +459,10 @@ impl Inquiry {
         gateway.is_current(start) && gateway.get_state() != Some(ConnectorState::Answering)
     }
 
-    /// A diversion resets nothing, so it does not wait for the further gateway.
+    /// A diversion resets nothing, so it waits neither for the further gateway nor for a recovery.
     fn find_diversion(&self, start: Instant) -> Option<Route> {
         let gateways = self
-            .list_reachable()
+            .list_not_outpaced(None)
             .filter(|(route, gateway)| *route != Route::Further || gateway.is_current(start));
         let is_confirmed = !self.has_diverted
             && (gateways.clone()).all(|(_, gateway)| Self::confirms_fault(gateway, start));

@@ -119,8 +119,11 @@ impl WatchTask {
             while let Some(action) = self.inquiry.poll_action(now) {
                 self.apply_action(action);
             }
+            let needs_redial =
+                self.inquiry.take_redial_request() && !self.gateways.contains_key(&Route::Further);
             match (self.inquiry.needs_further_gateway(), &self.further_dial) {
                 (true, None) => self.dial_further_gateway(now),
+                (true, Some(_)) if needs_redial => self.dial_further_gateway(now),
                 (false, Some(_)) => {
                     self.further_dial = None;
                     self.tried_gateways.clear();
@@ -221,8 +224,9 @@ impl WatchTask {
             self.set_gateway(Route::Replaced, None);
         }
         // The query of the further gateway has been pending since its dial.
-        if route != Route::Further {
-            self.inquiry.add_gateway(Instant::now(), route);
+        match route {
+            Route::Further => self.inquiry.record_handshake(Instant::now()),
+            _ => self.inquiry.add_gateway(Instant::now(), route),
         }
         let querier = Querier {
             connection: connection.clone(),

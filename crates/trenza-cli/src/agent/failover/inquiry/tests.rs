@@ -31,6 +31,8 @@ struct Schedule {
     outage: Range<u32>,
     /// By route, how long after the outage its connection recovers.
     recovery_delays_ms: [u32; 3],
+    /// How long the further gateway's first query is delayed after its handshake.
+    query_delay_ms: u32,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +44,7 @@ struct Outcome {
 }
 
 enum Packet {
+    Handshake,
     Query,
     Report(ConnectorReport),
 }
@@ -60,6 +63,7 @@ impl Schedule {
             is_port_closed: false,
             outage: 0..0,
             recovery_delays_ms: [0; 3],
+            query_delay_ms: 0,
         }
     }
 
@@ -115,6 +119,7 @@ impl Schedule {
                 let mut query_count = 0;
                 for (_, packet) in packets.extract_if(.., is_due) {
                     match packet {
+                        Packet::Handshake => inquiry.record_handshake(now),
                         Packet::Query => query_count += 1,
                         Packet::Report(report) => {
                             inquiry.record_report(now, ROUTES[index], report);
@@ -158,7 +163,9 @@ impl Schedule {
                 if has_further {
                     outcome.dial_count += 1;
                     inquiry.add_gateway(now, Route::Further);
-                    packets[2].push((arrival_ms + self.rtt_ms, Packet::Query));
+                    let query_ms = arrival_ms + self.rtt_ms + self.query_delay_ms;
+                    packets[2].push((time_ms + self.rtt_ms, Packet::Handshake));
+                    packets[2].push((query_ms, Packet::Query));
                 }
             }
         }
@@ -224,6 +231,42 @@ fn a_connector_that_one_gateway_hears_never_fails_and_the_queries_end() {
         outcome.failure_ms.is_none()
             && outcome.query_times_ms.len() < 30
             && outcome.query_times_ms.last() < Some(&(END_MS - 1000))
+    });
+}
+
+#[test]
+fn a_gateway_that_recovers_late_from_an_outage_prevents_a_verdict() {
+    let adapt = |schedule: &mut Schedule, rng: &mut StdRng| {
+        let index = rng.random_range(0..3);
+        crash_gateways(schedule, rng);
+        (schedule.silences[index], schedule.crashes[index]) = (0..0, false);
+        let start = FAULT_MS - 500 + rng.random_range(0..500 + schedule.timeout_ms);
+        schedule.outage = start..start + rng.random_range(3500..7000);
+        schedule.recovery_delays_ms[index] = rng.random_range(0..1500);
+    };
+    run_schedules(adapt, |_, outcome| outcome.failure_ms.is_none());
+}
+
+#[test]
+fn a_further_gateway_that_has_completed_its_handshake_may_answer_late() {
+    let adapt = |schedule: &mut Schedule, rng: &mut StdRng| {
+        schedule.silences[2] = 0..0;
+        schedule.query_delay_ms = rng.random_range(0..1500);
+    };
+    run_schedules(adapt, |_, outcome| outcome.failure_ms.is_none());
+}
+
+#[test]
+fn an_outage_delays_a_verdict_only_beside_a_crashed_gateway_and_no_diversion() {
+    let adapt = |schedule: &mut Schedule, rng: &mut StdRng| {
+        crash_gateways(schedule, rng);
+        schedule.outage = FAULT_MS..FAULT_MS + rng.random_range(3000..6000);
+    };
+    run_schedules(adapt, |schedule, outcome| {
+        let usual_ms = schedule.outage.end + 400 + schedule.rtt_ms * 4;
+        let recovery_ms = 2000 * u32::from(schedule.crashes.contains(&true));
+        (outcome.failure_ms).is_some_and(|time| time <= usual_ms + recovery_ms)
+            && (outcome.diversion).is_some_and(|(time, _)| time <= usual_ms)
     });
 }
 
@@ -467,4 +510,15 @@ fn a_replaced_primary_stays_until_its_successor_hears_the_connector() {
     assert!(!inquiry.is_replaced_obsolete());
     inquiry.record_report(now, Route::Primary, ANSWERING);
     assert!(inquiry.is_replaced_obsolete());
+}
+
+#[test]
+fn a_further_gateway_gets_the_whole_answer_timeout_after_the_first_report_of_an_old_fault() {
+    let (mut now, mut inquiry) = (Instant::now(), Inquiry::new(true));
+    inquiry.add_gateway(now, Route::Primary);
+    inquiry.add_gateway(now, Route::Further);
+    let mut run =
+        |duration| answer_with_silence(&mut inquiry, &mut now, &[Route::Primary], duration);
+    assert!(!run(MAX_ANSWER_TIMEOUT));
+    assert!(run(MAX_ANSWER_TIMEOUT));
 }
