@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use rustls::pki_types::{CertificateDer, UnixTime};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use tracing::warn;
+use tracing::{info, warn};
 use trenza::PeerIdentity;
 use trenza::resumable::SessionId;
 use trenza_forward::relay::poll_budget::PollBudget;
@@ -213,13 +213,17 @@ impl Authorizer {
             }
             *verified_until = identity.find_next_expiry(now);
             if let Err(error) = verifier.verify_vehicle(&identity.certificates, now) {
-                warn!(vehicle = identity.name(), %error, "a vehicle's certificate is no longer valid");
                 self.0
                     .lock()
                     .unwrap()
                     .credentials
                     .remove(&identity.certificates);
-                credential.invalidate();
+                let vehicle = identity.name();
+                if credential.invalidate() {
+                    warn!(vehicle, %error, "a vehicle's certificate is no longer valid");
+                } else {
+                    info!(vehicle, %error, "a certificate that no stream uses is no longer valid");
+                }
             }
         }
     }
@@ -263,12 +267,16 @@ impl Credential {
         grant
     }
 
-    fn invalidate(&self) {
+    /// Returns whether it is the present credential of any grant.
+    fn invalidate(self: &Arc<Self>) -> bool {
         let grants = self.account.grants.lock().unwrap();
         self.is_valid.store(false, Relaxed);
+        let mut is_in_use = false;
         for grant in grants.iter().filter_map(Weak::upgrade) {
+            is_in_use |= grant.has_credential(self);
             grant.revoke_if_invalid();
         }
+        is_in_use
     }
 }
 

@@ -251,8 +251,11 @@ impl PeerVerifier {
     pub fn verify_client(&self, chain: &[CertificateDer<'_>], now: UnixTime) -> Result<(), Error> {
         match self.roles {
             PeerRoles::VehicleToGateway => self.verify_vehicle(chain, now),
-            PeerRoles::Cluster => (self.verify_admitted_vehicle(chain, now))
-                .or_else(|error| self.verify_cluster_node(chain, now).or(Err(error))),
+            // Callers act on the error, such as an expiry, so it must be that of the certificate's own role.
+            PeerRoles::Cluster if self.shares_server_name(chain) => {
+                self.verify_cluster_node(chain, now)
+            }
+            PeerRoles::Cluster => self.verify_admitted_vehicle(chain, now),
             PeerRoles::GatewayToConnector => self.verify_chain(chain, SERVER_AUTH_USAGE, now),
         }
     }

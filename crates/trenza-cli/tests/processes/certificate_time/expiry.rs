@@ -81,6 +81,40 @@ fn a_renewed_certificate_is_no_longer_reported_while_its_connections_last() {
 }
 
 #[test]
+fn the_expiry_of_renewed_certificates_closes_no_peer_and_warns_of_no_vehicle() {
+    let mut testbed = create_clean_testbed(2, 1, 200);
+    testbed.add_connectors(1).unwrap();
+    testbed.configure_peers().unwrap();
+    let issue = |testbed: &Testbed, not_before, not_after| {
+        for (role, name) in [
+            (Role::Vehicle, "ambulance-001"),
+            (Role::Gateway, "gateway.test"),
+        ] {
+            reissue_certificate(testbed, role, name, not_before, not_after);
+        }
+    };
+    let now = SystemTime::now();
+    let expiry = now + Duration::from_secs(30);
+    issue(&testbed, now - 2 * HOUR, expiry);
+    testbed.start().unwrap();
+    let connection = testbed.connect(0, Service::Monitor).unwrap();
+    for gateway in &testbed.gateways {
+        wait_until("a poll", || gateway.read_log().contains("a node answers"));
+    }
+    issue(&testbed, now - HOUR, now + 2000 * HOUR);
+    sleep(expiry.duration_since(SystemTime::now()).unwrap() + Duration::from_secs(3));
+    wait_until("the expiry", || {
+        testbed.connectors[0].read_log().contains("no longer valid")
+    });
+    assert_delivery(&connection.client, &connection.server);
+    for node in testbed.gateways.iter().chain(&testbed.connectors) {
+        let log = node.read_log();
+        let warnings = ["closing a peer's", "vehicle's certificate is no longer"];
+        assert!(!warnings.iter().any(|text| log.contains(text)), "{log}");
+    }
+}
+
+#[test]
 fn a_restart_with_a_renewed_certificate_resets_the_crashed_agents_connections() {
     let mut testbed = start_clean_testbed(1, 1);
     let connection = testbed.connect(0, Service::Records).unwrap();
