@@ -1,4 +1,4 @@
-# A delivered message was counted if its service closed with a reset
+# A delivered message is counted if its service closes with a reset
 
 **Found by** an independent check of the receipts, by a model.
 
@@ -6,10 +6,9 @@
 
 **Cause.** The stream's reset overtook the [receipt](delivery-receipts.md), or came before the agent had asked for one.
 
-**Fix.** A node whose service aborts when its kernel has acknowledged every byte resets the stream with a code of its own, which the agent takes as the receipt. That costs nothing, and release 0.5 reads it as any other reset.
-Asking after the reset was not built, since a half-closed client would get its reset a round trip later.
+**Tried.** A node whose service aborted when its kernel had acknowledged every byte reset the stream with a code of its own, which the agent took as the receipt. None of the short messages was then counted.
+An independent check, by a model, found the cost: a service that accepted and closed without a read lost 20 of 20 messages, and none was counted, against 17 before. The change was undone.
 
-**What remains.** The service's kernel can delay its last ACK, so that the reset comes first. That happened to one of five messages of 100 kB. Linux does not process the acknowledgment number of a reset, so the node's socket looks as if the last segment had been lost,
-and the message is counted. Holding the FIN until that ACK would add up to 40 ms to every request. `known_issue_a_message_is_not_counted_if_the_abort_precedes_a_delayed_ack` shows it.
+**Why it stays.** Both services send the same segments: an ACK of every byte, and then a reset. Counting a delivered message is the lesser error.
 
-**Test.** `a_message_whose_service_reads_it_and_aborts_is_not_counted`.
+**Tests.** `known_issue_a_message_whose_service_reads_it_and_aborts_is_not_counted`, which is expected to fail, and `messages_that_a_direct_service_discards_unread_are_counted`.

@@ -36,7 +36,7 @@ use trenza::PauseGuard;
 use trenza_linux::listener::create_tcp_socket;
 pub use trenza_linux::tcp_info::{count_unacknowledged_bytes, count_unread_bytes, read_tcp_info};
 use trenza_wire::backoff::Backoff;
-use trenza_wire::protocol::{ABORT_AFTER_DELIVERY_CODE, SENDER_CLOSED_CODE, find_error_code};
+use trenza_wire::protocol::{SENDER_CLOSED_CODE, find_error_code};
 
 pub use self::client_state::{ClientState, MAX_MESSAGE_LENGTH};
 use self::inbound::Inbound;
@@ -128,7 +128,6 @@ pub async fn relay(
         let has_ended = socket.inspect(is_unconfirmed) && receive.has_received_end();
         let code = match has_ended || socket.inspect(is_closed_and_delivered) {
             true => SENDER_CLOSED_CODE,
-            false if socket.is_service() && socket.has_whole_input() => ABORT_AFTER_DELIVERY_CODE,
             false => 0,
         };
         send.reset(code);

@@ -24,9 +24,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 use trenza_forward::relay::tcp::{ClientState, ProgramSocket, log_dropped_message};
-use trenza_wire::protocol::{
-    ABORT_AFTER_DELIVERY_CODE, AGENT_STOP_REASON, Refusal, find_error_code,
-};
+use trenza_wire::protocol::{AGENT_STOP_REASON, Refusal};
 
 use self::deadline::{Deadline, MESSAGE_TIMEOUT};
 use super::Forward;
@@ -251,8 +249,7 @@ impl<'a> Record<'a> {
             return Ok(());
         };
         self.entry.leave_queue();
-        let is_delivered = self.has_receipt.load(Relaxed)
-            || find_error_code(&error) == Some(ABORT_AFTER_DELIVERY_CODE);
+        let is_delivered = self.has_receipt.load(Relaxed);
         let error = Refusal::decode(error);
         // It reads nothing ahead, which would let a blocked client finish its write and miss the reset.
         if self.socket.get_client_state() != ClientState::Oversized {

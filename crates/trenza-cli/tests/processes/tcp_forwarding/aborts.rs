@@ -64,55 +64,36 @@ fn a_half_closed_request_that_is_aborted_during_an_outage_is_not_delivered() {
     }
 }
 
-#[test]
-fn a_message_whose_service_reads_it_and_aborts_is_not_counted() {
-    for has_connector in [false, true] {
-        let testbed = start_testbed(has_connector);
-        for (count, length) in (1..).zip([10, 3000].repeat(5)) {
-            let message = generate_bytes(length);
-            (testbed
-                .dial(0, Service::Records)
-                .unwrap()
-                .write_all(&message))
-            .unwrap();
-            let server = testbed.accept(Service::Records).unwrap();
-            assert!(read_to_end(&server) == message);
-            abort_socket(server);
-            wait_for_status(&testbed.agents[0], "/forwards/1/failed_count", count);
+/// Returns how many of 20 short messages are counted as dropped, if their direct service resets each connection.
+fn count_drops_at_resets(is_read: bool) -> u64 {
+    let testbed = start_testbed(false);
+    for _ in 0..20 {
+        let mut client = testbed.dial(0, Service::Records).unwrap();
+        client.write_all(b"message").unwrap();
+        drop(client);
+        let server = testbed.accept(Service::Records).unwrap();
+        if is_read {
+            assert_eq!(read_to_end(&server), b"message");
+        } else {
+            server.peek(&mut [0]).unwrap();
         }
-        let count_drops =
-            || get_status(&testbed.agents[0])["forwards"][1]["dropped_message_count"].clone();
-        assert_eq!(count_drops(), 0, "has_connector {has_connector}");
-        let mut truncated = testbed.connect(0, Service::Records).unwrap();
-        SockRef::from(&truncated.server)
-            .set_recv_buffer_size(1)
-            .unwrap();
-        truncated
-            .client
-            .write_all(&generate_bytes(1_000_000))
-            .unwrap();
-        drop(truncated.client);
-        abort_socket(truncated.server);
-        wait_until("the count of a truncated message", || count_drops() == 1);
+        abort_socket(server);
     }
+    wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
+    let status = get_status(&testbed.agents[0]);
+    (status["forwards"][1]["dropped_message_count"].as_u64()).unwrap()
 }
 
-/// An open bug: the gateway's kernel ignores the ACK in a reset (`journal/delivered-message-counted-after-an-abort.md`).
+#[test]
+fn messages_that_a_direct_service_discards_unread_are_counted() {
+    assert!(count_drops_at_resets(false) > 0);
+}
+
+/// An open bug: the gateway sees the same as in the test above (`journal/delivered-message-counted-after-an-abort.md`).
 #[test]
 #[should_panic(expected = "a delivered message was counted")]
-fn known_issue_a_message_is_not_counted_if_the_abort_precedes_a_delayed_ack() {
-    let testbed = start_testbed(false);
-    for count in 1..=20 {
-        let mut connection = testbed.connect(0, Service::Records).unwrap();
-        assert_delivery(&connection.client, &connection.server);
-        (SockRef::from(&connection.server).set_tcp_quickack(false)).unwrap();
-        connection.client.write_all(b"end").unwrap();
-        drop(connection.client);
-        assert_eq!(read_to_end(&connection.server), b"end");
-        abort_socket(connection.server);
-        wait_for_status(&testbed.agents[0], "/forwards/1/failed_count", count);
-    }
-    let count = &get_status(&testbed.agents[0])["forwards"][1]["dropped_message_count"];
+fn known_issue_a_message_whose_service_reads_it_and_aborts_is_not_counted() {
+    let count = count_drops_at_resets(true);
     assert_eq!(count, 0, "a delivered message was counted");
 }
 
