@@ -14,12 +14,12 @@
 | **The agent marks a message that is incomplete after 1 s, and a stopping node waits for marked ones** | Chosen. A stop without such a message is unchanged |
 | Send the mark only once the node drains | Not built. A short outage at that time would lose the message |
 | A connector keeps refusing new connections while it waits | Not built. With one connector, a slow message would keep every feed from reconnecting |
-| **It serves them, and announces no available service** | Chosen. Gateways then prefer any other connector. After 2 minutes it takes only `realtime` ones, and it ends with another ordinary drain |
+| **It serves them, and announces no available service** | Chosen. Gateways then prefer any other connector. It ends with another ordinary drain |
 
 A node waits until 4 minutes after the signal, so that the messages that agents hold meanwhile do not expire. A message that has made no progress for 20 s no longer counts, since its vehicle may be off.
 `EXTEND_TIMEOUT_USEC` tells systemd, so no unit has changed.
 
-One run each, at 1 Mbit/s with 1% loss. Each vehicle also had a feed, and sent a request and a short message every second:
+The first version had these results. One run each, at 1 Mbit/s with 1% loss. Each vehicle also had a feed, and sent a request and a short message every second:
 
 | Long messages and nodes | Stop | Lost | Longest wait of a request |
 | --- | --- | --- | --- |
@@ -36,9 +36,21 @@ One run each, at 1 Mbit/s with 1% loss. Each vehicle also had a feed, and sent a
 A script then stopped and restarted random gateways and connectors for 200 s, under messages of up to 2.5 MB from three vehicles, on their hosts or their LANs. In four runs each, 48 of 4,965 messages were lost before, and none of 5,719 now.
 The only connector's stops took up to 124 s there, since it kept taking new long messages, and those of one of two up to 37 s.
 
-**Cost.** One short stream for each message of over 4 KiB that takes over 1 s, and another each minute. A stop can take 4 minutes. Until then, the only gateway of a direct service takes only feeds, as during its drain.
-A client on the LAN that sends as fast as it can delays a stop until it has sent 16 MiB. A container runtime kills the process at its own timeout, which acts as a crash.
+## Three faults of the first version
+
+An independent check of that change, by a model, found them.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A LAN camera that sent more than its link carried held a stop for 245 s. The only gateway's alarms waited 243 s | A client whose full socket might hide a FIN was marked too | Only a client that is known to have closed is marked. When its node may be stopping, the agent searches for that FIN, except for `realtime`. A draining gateway also takes whole `realtime` messages of up to 4 KiB that have waited 10 s. That stop now takes 30 s, and the alarms up to 14 s |
+| The only connector began two long messages minutes after its signal, and cut them off | It took any connection for 2 minutes, and any `realtime` one to its end | The agent says whether a stream may be a long message, and a stopping connector refuses those. A new client is refused once, until it is known to be open |
+| A stop just after an upgrade in place took 5 s, and cut off a message | The upgrade forgets the marks, and they were repeated once a minute | The agent also repeats one when its session ends or moves |
+
+**Cost.** One short stream for each message of over 4 KiB that takes over 1 s, and another each minute. A stop can take 4 minutes. Until then, the only gateway of a direct service takes only feeds and short alarms, and long messages wait for an only node's restart.
+A container runtime kills the process at its own timeout, which acts as a crash.
 
 **What remains.** A message that needs over 4 minutes, or stalls for 20 s, is cut off and counted. So is one whose client closes in the last seconds of a drain, before its mark can arrive. A stop needs a limit.
+A client that is open when it connects, and writes a long message late in the stop, can also lose it. So can a `realtime` one on the LAN whose FIN is hidden, which looks like a feed with a backlog.
 
-**Tests.** `a_stopping_connector_completes_a_long_message_and_serves_new_clients`, `a_draining_gateway_completes_a_long_message_and_serves_new_feeds`, `a_stop_ends_although_a_message_has_stalled`.
+**Tests.** `a_stopping_connector_completes_a_long_message_and_serves_new_clients`, `a_draining_gateway_completes_a_long_message_and_serves_new_feeds`, `a_stop_ends_although_a_message_has_stalled`,
+`a_stop_completes_a_long_message_from_the_lan`, `an_endless_stream_from_the_lan_delays_no_stop`, `a_stop_after_an_upgrade_in_place_completes_a_long_message`.

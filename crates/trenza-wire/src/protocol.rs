@@ -41,9 +41,6 @@ pub const EXPIRY_CODE: u64 = 5;
 /// Unlike after an abort, the receiver first delivers that program's bytes, which have all arrived.
 pub const SENDER_CLOSED_CODE: u64 = 8;
 
-/// Ends a stream whose service has aborted when its kernel had all of the client's bytes. It is a receipt.
-pub const ABORT_AFTER_DELIVERY_CODE: u64 = 14;
-
 /// The reason with which an agent that shuts down closes its connections.
 pub const AGENT_STOP_REASON: &str = "the agent is stopping";
 
@@ -72,6 +69,9 @@ pub enum Request {
         can_restart: bool,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         ticket: Option<OrderTicket>,
+        /// Whether it is a whole message that is too short for a stop to cut it off.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_short: bool,
     },
     /// The stream carries the datagrams of one UDP source.
     Udp(UdpRequest),
@@ -91,6 +91,9 @@ pub enum Request {
         instance: InstanceId,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         ticket: Option<OrderTicket>,
+        /// For a TCP connection, false only if its client is open, or its whole message is short.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        is_long: Option<bool>,
     },
     /// Asks the successor of `instance` about `stream`. The answer is [`Refusal::ConnectorStopped`] if
     /// no service has got a byte of it, and [`Refusal::ConnectorGone`] if nobody knows.
@@ -100,17 +103,16 @@ pub enum Request {
         instance: InstanceId,
         stream: ResumableId,
     },
-    /// Says whether the client of `stream` may have closed, so that a stop of `instance` waits for its bytes.
+    /// Says that the client of `stream` has closed, so that a stop of `instance` waits for its bytes.
     /// The answer is [`Refusal::OutcomePending`] if that process has taken the mark.
     Mark {
         service: Name,
         class: ClassName,
         instance: InstanceId,
         stream: ResumableId,
-        is_message: bool,
     },
     /// Like [`Request::Mark`], for a [`Request::Tcp`] stream of this connection.
-    DirectMark { stream: u64, is_message: bool },
+    DirectMark { stream: u64 },
     /// Gives the connection a random name, which outlasts the gateway's process. The answer is an
     /// [`Identification`].
     Identify { token: u64 },

@@ -179,14 +179,14 @@ impl Dialer {
         result.map_err(|_| self.describe_timeout())
     }
 
-    /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway. Only a feed takes
-    /// a gateway that drains, or has no record of the connection yet, since either could lose a message.
-    pub async fn acquire_direct(&self, has_complete_message: impl Fn() -> bool) -> Result<Lease> {
+    /// Like [`acquire`](Self::acquire), for a TCP connection that ends with its gateway. Only a feed or an overdue short `realtime` message takes
+    /// a gateway that drains, or has no record of the connection yet, since either could lose a long one.
+    pub async fn acquire_direct(&self, avoids_drain: impl Fn() -> bool) -> Result<Lease> {
         let is_lasting = |each: &Connection| self.is_usable(each) && !each.is_draining();
         let acquire_for_feed = async {
             sleep(FEED_DELAY).await;
             let lease = self.wait_for_lease(|each| self.is_usable(each)).await;
-            (!has_complete_message()).then_some(lease)
+            (!avoids_drain()).then_some(lease)
         };
         let acquire_lasting = async {
             loop {

@@ -115,13 +115,8 @@ async fn serve_request(
         stream.refuse(context.stop_records.find_outcome(instance, id));
         return Ok(());
     }
-    if let Request::Mark {
-        stream: id,
-        is_message,
-        ..
-    } = request
-    {
-        stream.refuse((context.streams).mark_stream(&origin.vehicle.name, id, is_message));
+    if let Request::Mark { stream: id, .. } = request {
+        stream.refuse((context.streams).mark_stream(&origin.vehicle.name, id));
         return Ok(());
     }
     if matches!(request, Request::Attach { .. }) {
@@ -130,7 +125,11 @@ async fn serve_request(
             .await;
     }
     if request.is_resumable() {
-        return accept_pipe(&context, service, origin, &credential, stream).await;
+        let is_long = match request {
+            Request::Attach { is_long, .. } => is_long,
+            _ => None,
+        };
+        return accept_pipe(&context, service, origin, is_long, &credential, stream).await;
     }
     let grant = credential.authorize_session(None);
     let serve = async {
@@ -200,6 +199,7 @@ async fn accept_pipe(
     context: &ConnectorContext,
     service: &Name,
     origin: Origin,
+    is_long: Option<bool>,
     credential: &Arc<Credential>,
     stream: Stream,
 ) -> Result<()> {
@@ -224,7 +224,7 @@ async fn accept_pipe(
             || (kind == StreamKind::Bytes
                 && tunnel.is_none()
                 && (context.drain.borrow())
-                    .is_some_and(|stage| !stage.accepts_class(origin.class))) =>
+                    .is_some_and(|stage| !stage.accepts_connection(origin.class, is_long))) =>
         {
             sender.reset(Refusal::ConnectorStopped as u64);
         }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: it exits only after a period in which it has refused new connections, and only once the messages
 //! that it has begun are delivered, have stalled, or have had [`MAX_STOP_DURATION`]. A closed client sees no
-//! reset. While it waits for long ones, it serves the vehicles that have no other connector.
+//! reset. While it waits for long ones, it serves the open clients and short messages of vehicles that have no other connector.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -33,18 +33,13 @@ pub enum DrainStage {
     Refusing,
     /// It waits for long messages. Gateways prefer any other connector.
     Finishing,
-    /// The same, when a new message might not end in time.
-    FinishingLate,
 }
 
 impl DrainStage {
-    /// Whether the connector takes a new TCP connection of `class`.
-    pub fn accepts_class(self, class: ClassName) -> bool {
-        match self {
-            Self::Refusing => false,
-            Self::Finishing => true,
-            Self::FinishingLate => class == ClassName::Realtime,
-        }
+    /// Whether the connector takes a new TCP connection. It begins no message that its exit could cut off.
+    /// An agent that does not say `is_long` gets only its feeds served.
+    pub fn accepts_connection(self, class: ClassName, is_long: Option<bool>) -> bool {
+        self == Self::Finishing && !is_long.unwrap_or(class != ClassName::Realtime)
     }
 }
 
@@ -65,17 +60,8 @@ pub async fn drain_streams(context: &ConnectorContext) {
         );
         extend_stop_timeout(deadline);
         context.acceptor.keep_session_pipes();
-        for (stage, end_time) in [
-            (DrainStage::Finishing, start + MAX_STOP_DURATION / 2),
-            (DrainStage::FinishingLate, deadline),
-        ] {
-            if Instant::now() < end_time {
-                context.drain.send_replace(Some(stage));
-                if messages.wait_for_completion(end_time).await {
-                    break;
-                }
-            }
-        }
+        context.drain.send_replace(Some(DrainStage::Finishing));
+        messages.wait_for_completion(deadline).await;
     }
     let streams = context.streams.list_streams();
     let is_unfinished = |stream: &&Arc<OpenStream>| {

@@ -74,14 +74,14 @@ impl StreamTable {
     }
 
     /// The answer to a [`Request::Mark`](trenza_wire::protocol::Request::Mark) of `vehicle_name`.
-    pub fn mark_stream(&self, vehicle_name: &str, id: ResumableId, is_message: bool) -> Refusal {
+    pub fn mark_stream(&self, vehicle_name: &str, id: ResumableId) -> Refusal {
         let stream = self.streams.lock().unwrap().get(&id).cloned();
         let stream = stream.filter(|each| each.request.origin.vehicle.name == vehicle_name);
         let Some(RelaySocket::Tcp(socket)) = stream.as_ref().and_then(|each| each.socket.get())
         else {
             return Refusal::ServiceNotConnected;
         };
-        (self.services.begun_messages).mark_socket(socket, is_message);
+        (self.services.begun_messages).mark_socket(socket);
         Refusal::OutcomePending
     }
 

@@ -232,15 +232,12 @@ impl Session {
                     false => stream.abort(SENDER_CLOSED_CODE),
                 };
             }
-            Ok(Request::DirectMark {
-                stream: id,
-                is_message,
-            }) => {
+            Ok(Request::DirectMark { stream: id }) => {
                 stream.send.set_class(*self.highest_class.lock().unwrap());
                 let Some(socket) = self.record.find_socket(id) else {
                     return stream.refuse(Refusal::ServiceNotConnected);
                 };
-                (self.node.services.begun_messages).mark_socket(&socket, is_message);
+                (self.node.services.begun_messages).mark_socket(&socket);
                 return stream.refuse(Refusal::OutcomePending);
             }
             Ok(Request::Retire) => {
@@ -390,7 +387,10 @@ impl Session {
             return Box::pin(self.relay_to_connector(request, &origin, id, stream)).await;
         }
         match &*request {
-            Request::Tcp { .. } => self.serve_tcp(name, &origin, stream, record).await,
+            Request::Tcp { is_short, .. } => {
+                self.serve_tcp(name, &origin, *is_short, stream, record)
+                    .await
+            }
             // Boxed to keep the task of a TCP connection small.
             Request::Udp(request) => {
                 if !is_open_here {
@@ -423,15 +423,16 @@ impl Session {
         &self,
         name: &Name,
         origin: &Origin,
+        is_short: bool,
         stream: &mut Stream,
         record: &StreamRecord,
     ) -> Result<()> {
         let service = self.node.services.find(name, Protocol::Tcp)?;
         let socket = OnceLock::<Arc<ProgramSocket>>::new();
         let mut is_stopping = self.node.is_stopping.subscribe();
-        // An agent that knows of the drain opens only the streams of open `realtime` clients.
+        // An agent that knows of the drain opens only the streams of open `realtime` clients, and short messages.
         let is_late_feed = origin.class == ClassName::Realtime
-            && origin.ticket.is_none()
+            && (origin.ticket.is_none() || is_short)
             && self.node.flows.is_closed();
         let wait_for_stop = async {
             tokio::select! {

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -16,10 +16,16 @@ use crate::relay::tcp::ProgramSocket;
 pub const MAX_STOP_DURATION: Duration = Duration::from_secs(240);
 /// A message of which the service has taken nothing for this long no longer delays a stop.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// The marks that a stop itself prompts are counted within this time, and their timeouts start with the stop.
+const MARK_DELAY: Duration = Duration::from_secs(10);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub struct BegunMessages(Mutex<HashMap<RawFd, Message>>);
+pub struct BegunMessages {
+    messages: Mutex<HashMap<RawFd, Message>>,
+    /// That of the first count.
+    stop_time: OnceLock<Instant>,
+}
 
 struct Message {
     socket: Weak<ProgramSocket>,
@@ -28,27 +34,32 @@ struct Message {
 }
 
 impl Message {
-    fn check_progress(&mut self, now: Instant) -> bool {
+    fn check_progress(&mut self, now: Instant, stop_time: Instant) -> bool {
         let Some(length) = (self.socket.upgrade()).and_then(|each| each.measure_partial_input())
         else {
             return false;
         };
-        self.progress.take_if(|(previous, _)| *previous != length);
-        now < self.progress.get_or_insert((length, now)).1 + PROGRESS_TIMEOUT
+        let start = match now < stop_time + MARK_DELAY {
+            true => stop_time,
+            false => now,
+        };
+        let progress = self.progress.get_or_insert((length, start));
+        if progress.0 != length {
+            *progress = (length, now);
+        }
+        now < progress.1 + PROGRESS_TIMEOUT
     }
 }
 
 impl BegunMessages {
-    /// Records whether the stream that `socket` gets is a closed client's message.
-    pub fn mark_socket(&self, socket: &Arc<ProgramSocket>, is_message: bool) {
-        let (mut messages, key) = (self.0.lock().unwrap(), socket.as_raw_fd());
+    /// Records that the stream that `socket` gets is a closed client's message.
+    pub fn mark_socket(&self, socket: &Arc<ProgramSocket>) {
+        let (mut messages, key) = (self.messages.lock().unwrap(), socket.as_raw_fd());
         if messages.len() == messages.capacity() {
             messages.retain(|_, message| message.socket.strong_count() > 0);
         }
         let socket = Arc::downgrade(socket);
-        if !is_message {
-            messages.remove(&key);
-        } else if !(messages.get(&key)).is_some_and(|each| each.socket.ptr_eq(&socket)) {
+        if !(messages.get(&key)).is_some_and(|each| each.socket.ptr_eq(&socket)) {
             let progress = None;
             messages.insert(key, Message { socket, progress });
         }
@@ -56,19 +67,18 @@ impl BegunMessages {
 
     /// Counts the incomplete messages that make progress. The first call starts their timeouts.
     pub fn count_progressing(&self) -> usize {
-        let (mut messages, now) = (self.0.lock().unwrap(), Instant::now());
-        let results = messages.values_mut().map(|each| each.check_progress(now));
+        let (mut messages, now) = (self.messages.lock().unwrap(), Instant::now());
+        let stop_time = *self.stop_time.get_or_init(|| now);
+        let results = messages
+            .values_mut()
+            .map(|each| each.check_progress(now, stop_time));
         results.filter(|has_progress| *has_progress).count()
     }
 
-    /// Returns whether the last of those has ended before `deadline`.
-    pub async fn wait_for_completion(&self, deadline: Instant) -> bool {
-        while self.count_progressing() > 0 {
-            if Instant::now() >= deadline {
-                return false;
-            }
+    /// Returns once the last of those has ended, or at `deadline`.
+    pub async fn wait_for_completion(&self, deadline: Instant) {
+        while self.count_progressing() > 0 && Instant::now() < deadline {
             sleep(CHECK_INTERVAL).await;
         }
-        true
     }
 }

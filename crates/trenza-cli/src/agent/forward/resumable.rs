@@ -126,7 +126,7 @@ impl Forward {
         session: &Session,
         kind: StreamKind,
     ) -> Result<(Sender, Receiver, Arc<InstanceWatch>)> {
-        self.open_ordered_stream(session, kind, None)
+        self.open_ordered_stream(session, kind, None, None)
     }
 
     pub(super) fn open_ordered_stream(
@@ -134,9 +134,10 @@ impl Forward {
         session: &Session,
         kind: StreamKind,
         ticket: Option<OrderTicket>,
+        is_long: Option<bool>,
     ) -> Result<(Sender, Receiver, Arc<InstanceWatch>)> {
         ensure!(!self.shutdown.is_cancelled(), SHUTDOWN_REASON);
-        let (instance, prefix) = self.encode_attach_prefix(session, ticket)?;
+        let (instance, prefix) = self.encode_attach_prefix(session, ticket, is_long)?;
         let (sender, receiver) = session.open_stream(prefix.into(), kind);
         let watch = (self.failover).watch_instance(instance, Some(sender.id().session));
         Ok((sender, receiver, watch))
@@ -147,6 +148,7 @@ impl Forward {
         &self,
         session: &Session,
         ticket: Option<OrderTicket>,
+        is_long: Option<bool>,
     ) -> Result<(InstanceId, Vec<u8>)> {
         let instance = (session.label().try_into().map(InstanceId))
             .context("the session's label is no instance ID")?;
@@ -155,6 +157,7 @@ impl Forward {
             class: self.config.class,
             instance,
             ticket,
+            is_long,
         })?;
         Ok((instance, prefix))
     }

@@ -240,6 +240,7 @@ fn describe_session(session: Session, class: ClassName) -> Option<HubSession> {
         class,
         instance,
         ticket: None,
+        is_long: None,
     };
     Some(HubSession {
         hub: HubId(u64::from_be_bytes(instance.0)),

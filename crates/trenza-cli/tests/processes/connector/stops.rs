@@ -173,7 +173,7 @@ fn a_draining_gateway_begins_no_message_that_its_exit_cuts_off() {
     check_stop_during_backlog(0, &[Service::Records], 24);
 }
 
-/// Stops the service's only node once a message that needs 20 s of the link has begun.
+/// Stops the service's only node once a message that needs at least 20 s of the link has begun.
 fn stop_during_long_message(connector_count: usize) -> (Testbed, Node, TcpStream, Vec<u8>) {
     let mut testbed = create_clean_testbed(1, 1, 1);
     if connector_count > 0 {
@@ -182,7 +182,7 @@ fn stop_during_long_message(connector_count: usize) -> (Testbed, Node, TcpStream
     (testbed.gateways[0].merge_config(toml::toml! { drain_timeout_s = 7 })).unwrap();
     testbed.start().unwrap();
     let mut connection = testbed.connect(0, Service::Records).unwrap();
-    let message = generate_bytes(2_400_000);
+    let message = generate_bytes(2_400_000 + 1_000_000 * usize::from(connector_count == 0));
     connection.client.write_all(&message).unwrap();
     drop(connection.client);
     let node = (testbed.connectors.pop()).unwrap_or_else(|| testbed.gateways.remove(0));
@@ -207,8 +207,29 @@ fn check_long_message(connector_count: usize, services: &[Service]) {
         let connection = testbed.connect(0, *service).unwrap();
         assert_delivery(&connection.client, &connection.server);
     }
+    for service in services {
+        (testbed.dial(0, *service).unwrap().write_all(b"short")).unwrap();
+        let message = std::io::read_to_string(testbed.accept(*service).unwrap());
+        assert_eq!(message.unwrap(), "short");
+    }
+    let late_message = generate_bytes(100_000);
+    // The agent must not find this client open.
+    testbed.agents[0].send_signal(Signal::STOP).unwrap();
+    let mut client = testbed.dial(0, Service::Monitor).unwrap();
+    client.write_all(&late_message).unwrap();
+    drop(client);
+    testbed.agents[0].send_signal(Signal::CONT).unwrap();
     assert!(reader.join().unwrap().unwrap() == expected);
     assert_successful_exit(&mut node);
+    // The late message has not begun, so it needs the next process.
+    assert_eq!(
+        get_status(&testbed.agents[0])["forwards"][0]["active_count"],
+        1
+    );
+    node.start().unwrap();
+    let (mut server, mut message) = (testbed.accept(Service::Monitor).unwrap(), Vec::new());
+    server.read_to_end(&mut message).unwrap();
+    assert!(message == late_message);
     wait_for_status(&testbed.agents[0], "/forwards/1/active_count", 0);
     let status = get_status(&testbed.agents[0]);
     assert_eq!(status["forwards"][1]["dropped_message_count"], 0);
@@ -222,6 +243,23 @@ fn a_stopping_connector_completes_a_long_message_and_serves_new_clients() {
 #[test]
 fn a_draining_gateway_completes_a_long_message_and_serves_new_feeds() {
     check_long_message(0, &[Service::Monitor]);
+}
+
+#[test]
+fn a_stop_after_an_upgrade_in_place_completes_a_long_message() {
+    let mut testbed = create_clean_testbed(1, 1, 1);
+    testbed.add_connectors(1).unwrap();
+    testbed.start().unwrap();
+    let mut connection = testbed.connect(0, Service::Records).unwrap();
+    let expected = generate_bytes(2_400_000);
+    connection.client.write_all(&expected).unwrap();
+    drop(connection.client);
+    let mut message = vec![0; 500_000];
+    connection.server.read_exact(&mut message).unwrap();
+    super::upgrade::upgrade_connector(&testbed);
+    testbed.connectors[0].send_signal(Signal::TERM).unwrap();
+    connection.server.read_to_end(&mut message).unwrap();
+    assert!(message == expected);
 }
 
 #[test]

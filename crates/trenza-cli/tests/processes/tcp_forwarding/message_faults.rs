@@ -454,6 +454,39 @@ fn start_endless_streams(device: &Namespace, client_count: usize, has_connector:
 
 #[test]
 #[ignore = "needs root"]
+fn an_endless_stream_from_the_lan_delays_no_stop() {
+    run_with_lan(|device| {
+        let mut testbed = start_endless_streams(device, 1, true);
+        let mut server = testbed.accept(Service::Records).unwrap();
+        server.read_exact(&mut vec![0; 400_000]).unwrap();
+        spawn(move || std::io::copy(&mut server, &mut std::io::sink()));
+        restart_node(&mut testbed.connectors[0], Signal::TERM);
+    });
+}
+
+/// Its FIN waits in the device's kernel when the stop begins.
+#[test]
+#[ignore = "needs root"]
+fn a_stop_completes_a_long_message_from_the_lan() {
+    run_with_lan(|device| {
+        std::fs::write("/proc/sys/net/ipv4/tcp_rmem", "4096 131072 131072").unwrap();
+        let testbed = start_endless_streams(device, 0, true);
+        let expected = generate_bytes(2_000_000);
+        let mut client = device.enter(|| connect((LAN_IP, 30000).into()));
+        (SockRef::from(&client).set_send_buffer_size(2 << 20)).unwrap();
+        // A connection that waits for its stream would be read ahead.
+        let (mut server, mut message) = (testbed.accept(Service::Records).unwrap(), vec![0; 1000]);
+        client.write_all(&expected).unwrap();
+        drop(client);
+        server.read_exact(&mut message).unwrap();
+        testbed.connectors[0].send_signal(Signal::TERM).unwrap();
+        server.read_to_end(&mut message).unwrap();
+        assert!(message == expected);
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
 fn streams_from_the_lan_that_fill_the_window_delay_no_message() {
     for has_connector in [false, true] {
         run_with_lan(|device| {

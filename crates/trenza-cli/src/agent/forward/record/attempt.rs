@@ -39,6 +39,9 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The longest wait of a message for the messages that have left before it. It covers a satellite's retransmission.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A short `realtime` message takes a draining gateway once it has waited this long for its restart.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub struct Route {
     target: Target,
     /// See [`Forward::identify_route`].
@@ -162,7 +165,16 @@ impl Record<'_> {
                     return Ok((Target::Connector(session), id));
                 }
                 Err(SessionError::Refused(_)) => {
-                    if let Ok(lease) = self.forward.dialer.acquire_direct(may_have_closed).await {
+                    let retry_time = self.entry.accept_time + RESTART_TIMEOUT;
+                    let is_overdue = Instant::now() >= retry_time;
+                    let avoids_drain =
+                        || may_have_closed() && !(is_overdue && self.is_short_message());
+                    let result = tokio::select! {
+                        biased;
+                        result = self.forward.dialer.acquire_direct(avoids_drain) => result,
+                        () = sleep_until(retry_time), if !is_overdue => continue,
+                    };
+                    if let Ok(lease) = result {
                         let id = hash_node(lease.connection.gateway_name());
                         return Ok((Target::Gateway(lease), id));
                     }
@@ -185,8 +197,12 @@ impl Record<'_> {
         ticket: Option<OrderTicket>,
     ) -> Result<(), Failure> {
         self.feed_flow.record_stream(None);
-        let (mut sender, mut receiver, mut watch) =
-            (self.forward).open_ordered_stream(session, StreamKind::Bytes, ticket)?;
+        let (mut sender, mut receiver, mut watch) = (self.forward).open_ordered_stream(
+            session,
+            StreamKind::Bytes,
+            ticket,
+            Some(self.may_be_long_message()),
+        )?;
         let (reopener, silence) = (Reopener::new(&sender), Notify::new());
         self.socket.keep_input(RESUMABLE_STREAM_WINDOW);
         let record_receipt = |watch: &InstanceWatch| {
@@ -194,14 +210,13 @@ impl Record<'_> {
             self.has_receipt.store(has_receipt, Relaxed);
         };
         let target = Mutex::new((watch.instance, sender.id()));
-        let create_mark = |is_message| {
+        let create_mark = || {
             let (config, (instance, stream)) = (&self.forward.config, *target.lock().unwrap());
             Request::Mark {
                 service: config.service.clone(),
                 class: config.class,
                 instance,
                 stream,
-                is_message,
             }
         };
         let error = tokio::select! {
@@ -253,7 +268,8 @@ impl Record<'_> {
             };
             let session = Box::pin(self.run_with_route_timeout(find_session)).await?;
             let session = session.context("the service is no longer behind a connector")?;
-            let (instance, prefix) = forward.encode_attach_prefix(&session, None)?;
+            let (instance, prefix) =
+                forward.encode_attach_prefix(&session, None, Some(self.may_be_long_message()))?;
             let id = reopener.reopen_stream(&session, prefix.into());
             *target.lock().unwrap() = (instance, id);
             *watch = forward.failover.watch_instance(instance, Some(id.session));
@@ -286,6 +302,7 @@ impl Record<'_> {
             class: config.class,
             can_restart: true,
             ticket,
+            is_short: self.is_short_message(),
         };
         self.socket.keep_input(PLAIN_STREAM_WINDOW);
         let open = Box::pin(dialer.open_stream(&lease.connection, &request));
@@ -296,10 +313,7 @@ impl Record<'_> {
         stream.assign_credit(&config.service);
         self.feed_flow.record_stream(Some(&lease.connection));
         let (silence, id) = (Notify::new(), stream.send.id().0);
-        let create_mark = |is_message| Request::DirectMark {
-            stream: id,
-            is_message,
-        };
+        let create_mark = || Request::DirectMark { stream: id };
         let mut sender =
             ReceiptSender::new(&mut stream.send, &lease.connection, self, ticket.is_some());
         let result = tokio::select! {

@@ -66,7 +66,7 @@ impl Record<'_> {
         self.is_probed.store(true, Relaxed);
     }
 
-    async fn search_for_end(&self) {
+    pub(super) async fn search_for_end(&self) {
         sleep_until(self.entry.accept_time + WRITE_DELAY).await;
         let wait_for_pause = async {
             loop {
