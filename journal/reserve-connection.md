@@ -56,3 +56,4 @@ An independent check, by a model, found that this doubled or tripled an idle veh
 The project's own tests found this. At 3% loss, one lost packet of the standby lets the reserve replace it, up to three times before the primary's verdict. The verdict then chose the new standby,
 although the direct forwards had already moved to the former one. `a_dead_gateway_resets_both_ends_and_new_connections_reach_another` failed 12 of 24 runs, and none of 12 without the reserve.
 The successor is now a gateway at which the application has connections, and otherwise the standby. That passed 36 of 36. Each of those replacements still costs a handshake.
+`known_issue_a_crash_on_a_lossy_link_costs_only_the_handshakes_of_its_replacements` shows that on one link with 3% loss and a message every 200 ms: 17 of 40 seeds took three or four handshakes instead of two, and none did without that replacement.

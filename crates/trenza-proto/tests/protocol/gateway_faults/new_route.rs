@@ -199,6 +199,28 @@ fn reserve_connection_is_closed_when_the_primary_answers_again() {
     assert_eq!(count_connections(testbed.network(), 2), 0);
 }
 
+/// An open bug: on a single link, one lost packet of the standby lets the reserve replace it.
+#[test]
+#[should_panic(expected = "needless handshakes")]
+fn known_issue_a_crash_on_a_lossy_link_costs_only_the_handshakes_of_its_replacements() {
+    for seed in 0..40 {
+        let setup = Setup {
+            seed: seed as u8,
+            ..Setup::new([build_link(10_000, 30, 3.0)], 4, 1)
+        };
+        let mut testbed = Testbed::new(setup.start(), Class::Realtime);
+        testbed.run_for(5 * SECOND);
+        testbed.open_stream(Hedging::Off);
+        testbed.start_flows([200, 0], milliseconds(200));
+        testbed.run_for(2 * SECOND);
+        let previous_count = testbed.network().client.stats().handshakes;
+        apply_fault(&mut testbed, 0, Fault::Crash);
+        testbed.run_for(5 * SECOND);
+        let count = testbed.network().client.stats().handshakes - previous_count;
+        assert!(count <= 2, "needless handshakes: {count} with seed {seed}");
+    }
+}
+
 #[test]
 fn draining_gateway_gets_one_standby_dial_a_second() {
     let setup = Setup::new([build_link(10_000, 30, 0.0)], 2, 1);
