@@ -88,7 +88,7 @@ Switching them off did not show which. These are p99.9 ages in ms of `node_fault
 The variants differ by less than the runs of one.
 
 After the fixes of stalls and limits (6a949f85), the whole `node_faults` had a p99.9 of **68.8, 86.3 and 73.9 ms**, against 68.0, 58.3 and 61.8 for release 0.5 in alternating valid runs, with no stall.
-That widens the gap from 3 to 12 ms at the median, and is not traced. Unlimited `nat_reboot` had no stall in those runs, and took 6.1 to 6.4 cores against 6.6 to 7.3; one run of release 0.5 was invalid.
+That widens the gap from 3 to 12 ms at the median. A shorter run places the difference in [the reconnections after the crash](reconnect-burst-delays-feeds.md). Unlimited `nat_reboot` had no stall in those runs, and took 6.1 to 6.4 cores against 6.6 to 7.3; one run of release 0.5 was invalid.
 The late samples 3 s after the outage are not traced either.
 
 Full-size `nat_reboot` on 13f4202d, pinned to 1.31 times its steady CPU time, was valid and had no stall.
