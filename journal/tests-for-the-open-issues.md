@@ -12,6 +12,10 @@ The real-time runs are on a 32-vCPU machine with a load of 50 to 75.
 | `upload_at_gateway_pause_with_separate_stores` | 12 of 12; the link carries 1.77 times the file | 1.12 times with one store | [The file starts again](moving-load-between-gateways.md) |
 | `standard_flow_on_connector_without_cpu_time` | 12 of 12; stalls of 1.4 to 2.0 s | No limit | [Open connections stay](connector-without-cpu-time.md) |
 | `feed_at_upgrade_with_many_connections` | 12 of 12; 170 to 490 ms old with 9,000 connections | 86 ms with 450 | [The pause grows](upgrade-with-many-connections.md) |
+| `idle_usage_of_only_modem_with_former_gateway` | 12 of 12; 1,280 to 1,410 MB a month | 670 MB without the connection | [Both gateways are probed](former-gateway-doubled-idle-usage.md) |
+| `tunnel_downlink_after_loss_of_all_state` | 12 of 12 | The state directory stays | [The segment looks like a scan](tunnel-scan-with-data.md) |
+| `tunnel_datagrams_at_silent_connector` | 12 of 12; 6 to 8% of the datagrams of 5 s | A pause of 0.3 s | [They may have arrived](tunnel-change-of-connector.md) |
+| `known_issue_overload_of_movable_feeds_ends_behind_an_upstream_queue`, simulated | 59 and 5 stalls on two of eight seeds | `overload_ends_behind_an_upstream_queue_of_seconds` | [Not traced](routing-of-the-simulated-client.md) |
 | `crash_among_stalling_gateways`, simulated | 500 to 630 ms old on three seeds | 230 to 360 ms without pauses | [Reported queues lengthen the timeouts](budget-for-a-new-route.md) |
 | `overloaded_gateway_with_few_vehicles`, simulated | 72 to 97% of the video is on time on four of nine seeds | 100% with 54 vehicles instead of 18, on three seeds | [A worker reports a queue only from 12 vehicles](moving-load-between-gateways.md) |
 | `restart_with_little_spare_capacity`, simulated | Uploads have a goodput of 65 to 68% over 30 s after the restart | 100% with twice the capacity | The backlog needs the spare capacity |

@@ -92,6 +92,21 @@ fn overload_ends_behind_an_upstream_queue_of_seconds() {
     check_queue_of_seconds(true);
 }
 
+/// An open bug: with the agent's routing, some seeds still stall after the overload.
+#[test]
+#[should_panic(expected = "FAIL promise recovery_violation_count")]
+fn known_issue_overload_of_movable_feeds_ends_behind_an_upstream_queue() {
+    for seed in 1..=8 {
+        let report = simulate_overload(|scenario| {
+            (scenario.seed, scenario.movable_feeds) = (seed, Some(true));
+            let limit = scenario.node_limit.as_mut().unwrap();
+            (limit.packets_per_s, limit.queue_ms, limit.upstream) = (1700, 5000, true);
+            scenario.checks = [[60.0, 65.0], [80.0, 90.0]].map(create_stall_check).into();
+        });
+        assert!(report.is_success(), "{report}");
+    }
+}
+
 fn check_no_flow_stalls(is_upstream: bool) {
     for seed in 1..=5 {
         let report = simulate_overload(|scenario| {

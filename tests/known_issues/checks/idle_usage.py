@@ -57,10 +57,10 @@ def check_idle_usage_on_lossy_satellite(has_trigger: bool) -> None:
     assert usage_mb <= 2300, f"the satellite link carries {usage_mb:.0f} MB a month"
 
 
-def check_idle_usage_with_connection_on_former_gateway(has_trigger: bool) -> None:
-    """Two idle modems carry under 1,400 MB a month while a direct connection stays on a gateway that the vehicle has left."""
+def measure_usage_after_return_mb(modems: list[Link], has_connection: bool) -> float:
+    """With `has_connection`, a direct connection stays on the gateway that the vehicle has left."""
     service = Service(7000, "realtime")
-    testbed, modems = Testbed([service], gateway_count=2), [Link(40), Link(60)]
+    testbed = Testbed([service], gateway_count=2)
     testbed.start_agent(modems)
     time.sleep(5)
     preferred = testbed.find_gateway(service)
@@ -68,11 +68,22 @@ def check_idle_usage_with_connection_on_former_gateway(has_trigger: bool) -> Non
     require_condition(
         lambda: testbed.find_gateway(service) is not preferred, "failover"
     )
-    _sockets = testbed.open_connection(service) if has_trigger else None
+    _sockets = testbed.open_connection(service) if has_connection else None
     preferred.start_process()
     require_condition(
         lambda: testbed.find_gateway(service) is preferred, "return of the vehicle", 1
     )
     time.sleep(20)
-    usage_mb = measure_monthly_usage_mb(modems, 30)
+    return measure_monthly_usage_mb(modems, 30)
+
+
+def check_idle_usage_with_connection_on_former_gateway(has_trigger: bool) -> None:
+    """Two idle modems carry under 1,400 MB a month while a direct connection stays on a gateway that the vehicle has left."""
+    usage_mb = measure_usage_after_return_mb([Link(40), Link(60)], has_trigger)
     assert usage_mb <= 1400, f"the modems carry {usage_mb:.0f} MB a month"
+
+
+def check_idle_usage_of_only_modem_with_former_gateway(has_trigger: bool) -> None:
+    """A vehicle's only modem then carries under 1,000 MB a month."""
+    usage_mb = measure_usage_after_return_mb([Link(40)], has_trigger)
+    assert usage_mb <= 1000, f"the modem carries {usage_mb:.0f} MB a month"
