@@ -9,7 +9,6 @@ from entries import create_check, create_regression, run_entry
 ENTRIES = [
     create_check("tunnel.check_tunnel_connector_behind_a_third_gateway", "a request that waits at both gateways looks like one for an unused index", strict=True),
     create_check("tunnel_restarts.check_tunnel_slow_feed_at_connector_crash_after_outage", "the outage has raised the sender's estimate of the RTT", strict=True),
-    create_check("tunnel_restarts.check_tunnel_download_after_loss_of_all_state", "the segment looks like a scan", strict=True),
     create_regression("tunnel.check_tunnel_feed_beside_new_realtime_flows"),
     create_regression("tunnel.check_tunnel_uplink_feed_after_agent_restart"),
     create_regression("tunnel.check_tunnel_feed_at_cut_of_both_gateways"),

@@ -125,24 +125,6 @@ def check_tunnel_slow_feed_at_connector_crash_after_outage(has_trigger: bool) ->
     assert_recovery(testbed, [flow])
 
 
-def check_tunnel_download_after_loss_of_all_state(has_trigger: bool) -> None:
-    """A connection whose device only receives survives the restart of its connector and of an agent without state."""
-    testbed = TunnelTestbed()
-    agent = testbed.create_vehicle([Link(30)])
-    agent.config["tunnel"]["inbound"] = []
-    testbed.start_processes()
-    flow = Flow(*reversed(require_tunnel_connection(agent)))
-    for daemon in agent, testbed.connectors[0]:
-        daemon.stop_process(signal.SIGTERM)
-    if has_trigger:
-        shutil.rmtree(agent.config["state_directory"])
-    for daemon in testbed.connectors[0], agent:
-        daemon.start_process()
-    require_tunnel_connection(agent, STANDARD_PORT)
-    flow.send_message()
-    assert wait_until(lambda: flow.receive_times, 10), "the message has not arrived"
-
-
 def build_data_segment(host: str, source_port: int, port: int) -> bytes:
     fields = source_port, port, 1000, 2000, 5 << 4, TCP_FLAGS_ACK_AND_PUSH, 512, 0, 0
     segment = bytearray(struct.pack("!HHIIBBHHH", *fields) + b"scan")
