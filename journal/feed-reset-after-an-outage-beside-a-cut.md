@@ -35,6 +35,7 @@ The time until the reset when a connector and four of eight gateways stop, on tw
 | 600 | The primary and the standby | 0.66 to 0.68 | 0.66 to 0.73 |
 
 **What remains.** A gateway that stays unreachable for 2 s after the return is still left out. So is a further gateway whose handshake is not complete within three round trips of a timely inquiry.
+`feed_with_late_gateway_after_outage` is the expected failure of the first case.
 
 **Tests.** `check_feed_at_cut_during_outage` and `check_feed_at_outage_during_cut` failed in 3 of 3 runs each, and pass in 12 of 12. `a_gateway_that_recovers_late_from_an_outage_prevents_a_verdict`,
 `a_further_gateway_that_has_completed_its_handshake_may_answer_late` and `an_outage_delays_a_verdict_only_beside_a_crashed_gateway_and_no_diversion` run 2,000 schedules each.

@@ -11,6 +11,8 @@ The real-time runs are on a 32-vCPU machine with a load of 50 to 75.
 | `datagram_age_at_stall_of_satellite` | 5 of 12; 13.3 to 16.2 s old | No stall | Probably a retransmission near its deadline, which then waits in the link's queue. Outages alone gave at most 10.7 s |
 | `upload_at_gateway_pause_with_separate_stores` | 12 of 12; the link carries 1.77 times the file | 1.12 times with one store | [The file starts again](moving-load-between-gateways.md) |
 | `standard_flow_on_connector_without_cpu_time` | 12 of 12; stalls of 1.4 to 2.0 s | No limit | [Open connections stay](connector-without-cpu-time.md) |
+| `direct_messages_on_gateway_without_cpu_time` | 9 of 12; 1.4 to 16 s old with a tenth of the CPU time. Three earlier runs had 0.5, 17 and 18 s, against 0.5, 9 and 9 s with release 0.5 | No limit | Not traced. The vehicle probably stays, since that gateway answers and has too few vehicles to report a queue |
+| `feed_with_late_gateway_after_outage` | 12 of 12 | That gateway is reachable | [The verdict waits only 2 s](feed-reset-after-an-outage-beside-a-cut.md) |
 | `feed_at_upgrade_with_many_connections` | 12 of 12; 170 to 490 ms old with 9,000 connections | 86 ms with 450 | [The pause grows](upgrade-with-many-connections.md) |
 | `idle_usage_of_only_modem_with_former_gateway` | 12 of 12; 1,280 to 1,410 MB a month | 670 MB without the connection | [Both gateways are probed](former-gateway-doubled-idle-usage.md) |
 | `tunnel_downlink_after_loss_of_all_state` | 12 of 12 | The state directory stays | [The segment looks like a scan](tunnel-scan-with-data.md) |

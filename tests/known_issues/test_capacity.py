@@ -18,6 +18,7 @@ ENTRIES = [
     create_lab_run("crash_among_stalling_gateways", "goals known_issues/crash_among_stalling_gateways 1 2 3", "reported queues lengthen the timeouts", strict=True),
     create_check("separate_stores.check_upload_at_gateway_pause_with_separate_stores", "the file starts again in the other store"),
     create_check("connector_load.check_standard_flow_on_connector_without_cpu_time", "open connections stay on their connector"),
+    create_check("gateway_load.check_direct_messages_on_gateway_without_cpu_time", "the vehicle may stay on a gateway that still answers"),
     create_check("connector_load.check_feed_at_upgrade_with_many_connections", "the pause grows with the connections", marks=[NEEDS_DESCRIPTORS]),
 ]
 # fmt: on

@@ -13,6 +13,7 @@ ENTRIES = [
     create_regression("resets.check_new_node_id_in_copied_directory"),
     create_regression("resets.check_feed_at_cut_during_outage"),
     create_regression("resets.check_feed_at_outage_during_cut"),
+    create_check("resets.check_feed_with_late_gateway_after_outage", "the verdict waits only 2 s for a gateway", strict=True),
     create_check("resets.check_crash_without_return", "the silence is taken for an outage", strict=True),
 ]
 # fmt: on

@@ -1,7 +1,7 @@
 """Vehicles that start while their only gateway drains."""
 
 import signal
-import time
+from pathlib import Path
 
 from testbed import Service, Testbed, require_condition
 
@@ -16,7 +16,8 @@ def check_standard_connection_of_vehicle_started_in_drain(has_trigger: bool) -> 
     # This connection keeps the gateway draining.
     _connection = testbed.open_connection(FEED)
     gateway.process.send_signal(signal.SIGTERM)
-    time.sleep(1)
+    log_path = Path("gateway-0.log")
+    require_condition(lambda: "draining" in log_path.read_text(), "start of the drain")
     testbed.create_agent().start_process()
     service = RECORDS if has_trigger else FEED
     try:

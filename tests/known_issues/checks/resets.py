@@ -42,9 +42,9 @@ def check_crash_without_return(has_trigger):
 
 
 def assert_feed_survives_outage_and_cut(
-    has_trigger: bool, is_cut_first: bool, outage_s: float
+    has_trigger: bool, is_cut_first: bool, outage_s: float, delay_s: float = 0.5
 ) -> None:
-    """Only the third gateway hears the feed's connector, and the vehicle reaches it 0.5 s after the others."""
+    """Only the third gateway hears the feed's connector, and the vehicle reaches it `delay_s` after the others."""
     testbed, modem = Testbed([SERVICE], gateway_count=3, connector_count=2), Link(60)
     testbed.start_agent([modem])
     vehicle_socket, service_socket = testbed.open_connection(SERVICE)
@@ -64,7 +64,7 @@ def assert_feed_survives_outage_and_cut(
     require_condition(
         lambda: modem.busy_until[0] != downlink_time, "answer after the outage", 0.005
     )
-    time.sleep(0.5)
+    time.sleep(delay_s)
     modem.blocked_gateways = set()
     assert not select.select([vehicle_socket], [], [], 5)[0], "the feed was reset"
     vehicle_socket.sendall(b"sample")
@@ -80,3 +80,10 @@ def check_feed_at_cut_during_outage(has_trigger: bool) -> None:
 def check_feed_at_outage_during_cut(has_trigger: bool) -> None:
     """Neither do the answers to queries of an outage in which the dial to that gateway has timed out."""
     assert_feed_survives_outage_and_cut(has_trigger, is_cut_first=True, outage_s=35)
+
+
+def check_feed_with_late_gateway_after_outage(has_trigger: bool) -> None:
+    """The feed also survives if the vehicle reaches that gateway only 8 s after the others."""
+    assert_feed_survives_outage_and_cut(
+        has_trigger, is_cut_first=False, outage_s=6, delay_s=8
+    )
