@@ -124,12 +124,13 @@ class ServiceFlow(Flow):
 
 @dataclass
 class Connection(ServiceFlow):
-    """The client of a message closes after its last write, and reads nothing."""
+    """The client of a message closes after its last write, and reads nothing. `accept_time` is that of the service's system call."""
 
     is_message: bool
     up: Stream
     down: Stream
     connect_time: float = NEVER
+    accept_time: float = NEVER
     accepts: list[Accept] = field(default_factory=list)
     client_end: End = field(default_factory=End)
     server_end: End = field(default_factory=End)

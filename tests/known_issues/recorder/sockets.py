@@ -216,9 +216,8 @@ class Programs:
     ) -> None:
         with contextlib.suppress(BlockingIOError):
             while True:
-                self.spawn_task(
-                    self.serve_connection(listener.accept()[0], service, node)
-                )
+                server, time = listener.accept()[0], self.record.get_time()
+                self.spawn_task(self.serve_connection(server, service, node, time))
 
     async def read_exactly(self, tcp_socket: socket.socket, length: int) -> bytes:
         """Returns fewer than `length` bytes only at the end of file."""
@@ -230,7 +229,11 @@ class Programs:
         return data
 
     async def serve_connection(
-        self, server: socket.socket, service: RecordedService, node: str
+        self,
+        server: socket.socket,
+        service: RecordedService,
+        node: str,
+        accept_time: float,
     ) -> None:
         server.setblocking(False)
         proxy_header = b""
@@ -249,6 +252,7 @@ class Programs:
             server.close()
             return
         connection, plan = self.server_plans[flow_id]
+        connection.accept_time = accept_time
         connection.accepts.append(Accept(self.record.get_time(), node))
         if service.has_proxy_header:
             connection.vehicle_names.add(parse_vehicle_name(proxy_header))
