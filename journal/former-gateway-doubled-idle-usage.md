@@ -4,16 +4,13 @@
 
 **Cause.** Each gateway with a connection in use had its fastest link probed every 0.6 s, to find a rebinding within the bound.
 
-**Fix.** The primary's probes test the same interfaces. A gateway that has only superseded connections is therefore probed every 5 s on its fastest link and every 25 s on the others,
-and at once when the primary's link has a timeout or a new address. That needs two healthy regular links to both gateways: the second covers a fault of one NAT mapping or route, which the primary's probes cannot show.
+**Tried, and undone.** The primary's probes test the same interfaces. A gateway that had only superseded connections was therefore probed every 5 s on its fastest link and every 25 s on the others,
+and at once when the primary's link had a timeout or a new address. In simulation, the usage fell from 1,211 to under 750 MB.
 
-| Considered | Why not |
-| --- | --- |
-| The same for a connection that avoids the primary | It carries resumable streams, whose gateway's crash must be found within the bound |
-| The standby's 25 s on the fastest link too | An idle client of a direct service would learn of that gateway's crash after 27 s |
-| Hourly probes of its backup link, as for the standby | Not built. Each lost probe of a modem would then cost a path validation on satellite |
+An independent check of that change, by a model, showed that it broke promise 3. A NAT that loses its state and keeps its ports shows the primary's link neither a timeout nor a new address, and drops the former gateway's packets until that gateway's next probe.
+10 of 14 messages from a service then waited past the bound of 1.12 s, for up to 4.5 s, against at most 0.58 s before. Rebindings of only that gateway's mappings did the same.
 
-**Cost.** An idle connection there ends up to 8 s after its gateway's crash, instead of 3 s. With one modem, the usage is as before. The backup link still keeps two NAT mappings, for 35 MB a month in simulation.
+**Why it stays.** Each gateway has its own NAT mapping, which only a packet to that gateway tests. So the bound costs each gateway with an open connection the same probes.
 
-**Tests.** `connection_on_a_former_gateway_adds_little_to_the_idle_usage`, `idle_connection_on_a_former_gateway_keeps_the_bound_after_faults_of_the_modems`,
-`crash_of_a_former_gateway_ends_its_idle_connection_within_8_s`, and `idle_usage_with_connection_on_former_gateway` with the programs.
+**Tests.** `idle_usage_with_connection_on_former_gateway` and `idle_usage_of_only_modem_with_former_gateway` are expected to fail.
+`idle_connection_on_a_former_gateway_keeps_the_bound_after_faults_of_the_modems` and `crash_of_a_former_gateway_ends_its_idle_connection_within_3_s` guard what a fix must keep.

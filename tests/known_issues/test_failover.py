@@ -35,7 +35,7 @@ ENTRIES = [
     create_check("stalls.check_class_failover_on_satellite", "the verdict on a live gateway takes twice as long", strict=True),
     create_entry("slow_link_failure_with_noq", "run_cargo.py interop noq_tests::known_issue_feed_continues_after_the_failure_of_a_slow_link a gap of", "a noq client may answer too late to keep its path"),
     create_lab_regression("nat_reboot_at_full_size", "tun nat_reboot 1", marks=NEEDS_WHOLE_MACHINE),
-    create_regression("idle_usage.check_idle_usage_with_connection_on_former_gateway"),
+    create_check("idle_usage.check_idle_usage_with_connection_on_former_gateway", "the vehicle probes both gateways", strict=True),
     create_check("idle_usage.check_idle_usage_of_only_modem_with_former_gateway", "the vehicle probes both gateways", strict=True),
     create_check("returns.check_return_with_backlog_and_new_connections", "an open standard stream waits for the new connections", strict=True),
 ]

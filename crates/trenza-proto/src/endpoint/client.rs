@@ -37,8 +37,6 @@ pub(super) struct Gateway {
     pub(super) notification: Option<Notification>,
     /// When a link's probe role changes without a change of any link's health.
     pub(super) probe_role_expiry: Instant,
-    /// Whether its links have the rare probes of a former gateway.
-    pub(super) has_former_roles: bool,
     reset_check_limit: RateLimit<0>,
 }
 
@@ -52,7 +50,6 @@ impl Default for Gateway {
             unserved_classes: ClassSet::EMPTY,
             notification: Some(Notification::for_start()),
             probe_role_expiry: Instant::NEVER,
-            has_former_roles: false,
             reset_check_limit: RateLimit::default(),
         }
     }

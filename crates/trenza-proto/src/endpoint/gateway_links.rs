@@ -172,11 +172,8 @@ impl Client {
     /// Follows a change of any of a gateway's links, or of its use.
     pub(super) fn assign_probe_roles(&mut self, core: &mut Core, gateway: PeerId) {
         self.request_advance();
-        let is_former = self.may_have_former_roles(core, gateway);
-        self.gateways[gateway].has_former_roles = is_former;
         if self.directory.primary() == Some(gateway) || core.has_member_in_service(gateway) {
-            self.gateways[gateway].probe_role_expiry =
-                assign_active_roles(core, gateway, is_former);
+            self.gateways[gateway].probe_role_expiry = assign_active_roles(core, gateway);
             self.follow_primary_links(&mut core.context.links, core.context.now);
         } else {
             self.gateways[gateway].probe_role_expiry = Instant::NEVER;
@@ -184,33 +181,11 @@ impl Client {
         }
     }
 
-    /// Whether `gateway` has only superseded connections, and needs no frequent probes of its own. Those of the
-    /// primary find the fault of an interface, and a second link bypasses the fault of one NAT mapping.
-    fn may_have_former_roles(&self, core: &Core, gateway: PeerId) -> bool {
-        let Some(primary) = self.directory.primary().filter(|id| *id != gateway) else {
-            return false;
-        };
-        let links = &core.context.links;
-        let primary_roles = (links.list_peer_links(gateway))
-            .filter(|link| links.can_replace_others(link))
-            .filter_map(|link| links.get(links.find_on_interface(primary, link.route().interface)?))
-            .filter(|link| link.health.state() == LinkHealth::Healthy && !link.members.is_empty())
-            .map(Link::probe_role);
-        core.has_member_in_service(gateway)
-            && (core.list_members(gateway))
-                .all(|each| !each.registration.is_in_service() || each.registration.is_superseded)
-            && primary_roles.clone().count() > 1
-            && primary_roles.clone().any(|role| role == ProbeRole::Client)
-    }
-
     /// Reassigns the roles that have expired. Returns when it is next needed.
     pub(super) fn advance_probe_roles(&mut self, core: &mut Core) -> Instant {
         let mut deadline = Instant::NEVER;
         for gateway in self.directory.list_ids() {
-            let state = &self.gateways[gateway];
-            if state.probe_role_expiry <= core.context.now
-                || state.has_former_roles != self.may_have_former_roles(core, gateway)
-            {
+            if self.gateways[gateway].probe_role_expiry <= core.context.now {
                 self.assign_probe_roles(core, gateway);
             }
             deadline = deadline.min(self.gateways[gateway].probe_role_expiry);
@@ -221,11 +196,8 @@ impl Client {
     /// Probes the standby's link on each interface on which the primary's has been rebound or has
     /// recovered, so that the standby's gateway learns the new address too. On the fastest link, a rebinding
     /// waits for the next update of the interval, which spreads the validations after a NAT's reboot.
-    /// The links to a former gateway are probed at once, since its connections are in use.
     fn follow_primary_links(&mut self, links: &mut Links, now: Instant) {
-        let has_follower = self.standby.gateway().is_some()
-            || self.gateways.iter().any(|each| each.has_former_roles);
-        let Some(primary) = self.directory.primary().filter(|_| has_follower) else {
+        let Some((primary, standby)) = self.directory.primary().zip(self.standby.gateway()) else {
             return;
         };
         for id in links.list_peer_link_ids(primary) {
@@ -237,18 +209,7 @@ impl Client {
             let known = &mut self.interfaces[usize::from(interface.0)].link_version;
             let previous @ (_, previous_start) = std::mem::replace(known, version);
             let has_recovered = previous_start != link.working_since();
-            if previous == version {
-                continue;
-            }
-            for gateway in self.directory.list_ids() {
-                if self.gateways[gateway].has_former_roles
-                    && let Some(link) = links.find_on_interface(gateway, interface)
-                    && links.get(link).is_some_and(|link| !link.policy().backup)
-                {
-                    links.request_probe(link, now);
-                }
-            }
-            if let Some(standby) = self.standby.gateway()
+            if previous != version
                 && let Some(link) = links.find_on_interface(standby, interface)
             {
                 match links.get(link).map(Link::probe_role) {
@@ -374,7 +335,7 @@ fn select_backlog_link(links: &Links, gateway: PeerId) -> Option<LinkId> {
 }
 
 /// Returns when the roles expire.
-fn assign_active_roles(core: &mut Core, gateway: PeerId, is_former: bool) -> Instant {
+fn assign_active_roles(core: &mut Core, gateway: PeerId) -> Instant {
     let members = core.list_members(gateway);
     let used_classes: ClassSet = members
         .flat_map(|member| member.registration.used_classes.iter())
@@ -421,11 +382,6 @@ fn assign_active_roles(core: &mut Core, gateway: PeerId, is_former: bool) -> Ins
             ProbeRole::Stalled
         } else {
             ProbeRole::Client
-        };
-        let role = match role {
-            ProbeRole::Client if is_former => ProbeRole::FormerGateway,
-            ProbeRole::Secondary if is_former => ProbeRole::FormerGatewaySecondary,
-            _ => role,
         };
         let previous = link.replace_probe_role(role);
         let interval = (backup_rtt.filter(|_| !link.policy().backup))

@@ -16,8 +16,6 @@ const SHARED_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const DORMANT_PROBE_INTERVAL: Duration = Duration::from_millis(680);
 /// The shortest interval for a link on which no flow waits.
 pub(super) const SPARE_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// The crash of a former gateway is found within this time, for about 80 MB a month.
-const FORMER_GATEWAY_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// Below the 30 s after which NATs may drop a mapping (RFC 9000 section 10.1.2).
 pub(super) const STANDBY_PROBE_INTERVAL: Duration = Duration::from_secs(25);
 /// The NAT mapping expires in between, so each of these probes costs a path validation of about 3 kB.
@@ -56,10 +54,6 @@ pub(crate) enum ProbeRole {
     Stalled,
     /// A client's link while a faster one is healthy. It is probed at once when that one is not.
     Secondary,
-    /// A client's fastest link to a former gateway, while the primary's probes test the same interfaces.
-    FormerGateway,
-    /// Its other healthy regular links to that gateway: only their NAT mappings are kept.
-    FormerGatewaySecondary,
     /// A client's backup link while a regular one works: only its NAT mapping is kept.
     Standby,
     /// A client's regular link to a gateway that carries no flow.
@@ -217,8 +211,6 @@ impl Health {
                 }
                 Secondary if self.activity.is_dormant => STANDBY_PROBE_INTERVAL,
                 Secondary => SPARE_PROBE_INTERVAL,
-                FormerGateway => FORMER_GATEWAY_PROBE_INTERVAL,
-                FormerGatewaySecondary => STANDBY_PROBE_INTERVAL,
                 _ if member_count > CROWDED_MEMBER_COUNT => {
                     SHARED_PROBE_INTERVAL.min(self.max_idle_interval)
                 }
@@ -242,14 +234,10 @@ impl Health {
                 last_evidence + STANDBY_GATEWAY_BACKUP_PROBE_INTERVAL
             }
             // A flow that stops may have lost its NAT mapping together with our last acknowledgments.
-            (Healthy, Client | Stalled | Secondary | FormerGateway | FormerGatewaySecondary)
-                if self.received_count >= FLOW_PACKET_COUNT =>
-            {
+            (Healthy, Client | Stalled | Secondary) if self.received_count >= FLOW_PACKET_COUNT => {
                 idle_time.min(self.last_received + probe_timeout)
             }
-            (Healthy, Client | Stalled | Secondary | FormerGateway | FormerGatewaySecondary) => {
-                idle_time
-            }
+            (Healthy, Client | Stalled | Secondary) => idle_time,
             (Failed, Server)
                 if silence > SERVER_PROBE_PERIOD
                     && self.last_probe - self.last_received > IDLE_PROBE_INTERVAL =>

@@ -117,14 +117,8 @@ fn start_vehicle_with_former_gateway() -> (Network, Pair) {
 }
 
 #[test]
-fn connection_on_a_former_gateway_adds_little_to_the_idle_usage() {
-    let usage_mb = measure_monthly_usage(&mut start_vehicle_with_former_gateway().0);
-    assert!(usage_mb[0] < 750, "{usage_mb:?}");
-}
-
-#[test]
 fn idle_connection_on_a_former_gateway_keeps_the_bound_after_faults_of_the_modems() {
-    let faults: [fn(&mut Network); 5] = [
+    let faults: [fn(&mut Network); 6] = [
         |network| network.set_black_hole(0, true),
         |network| block_node(network, 1, &[0], &Direction::BOTH),
         |network| (0..3).for_each(|link| rebind_link(network, link)),
@@ -135,6 +129,10 @@ fn idle_connection_on_a_former_gateway_keeps_the_bound_after_faults_of_the_modem
         |network| {
             rebind_link(network, 0);
             network.set_black_hole(1, true);
+        },
+        |network| {
+            block_node(network, 1, &[0], &Direction::BOTH);
+            rebind_link(network, 1);
         },
     ];
     for (index, apply_fault) in faults.into_iter().enumerate() {
@@ -164,12 +162,12 @@ fn rebind_link(network: &mut Network, link: usize) {
 }
 
 #[test]
-fn crash_of_a_former_gateway_ends_its_idle_connection_within_8_s() {
+fn crash_of_a_former_gateway_ends_its_idle_connection_within_3_s() {
     for phase in 0..5 {
         let (mut network, pair) = start_vehicle_with_former_gateway();
         network.run_for(Duration::from_secs(phase));
         network.nodes[1].workers.clear();
-        assert!(network.run_until(Duration::from_secs(8), |network| {
+        assert!(network.run_until(Duration::from_secs(3), |network| {
             network.borrow_client(pair.client).close_reason().is_some()
         }));
     }
