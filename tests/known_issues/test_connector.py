@@ -18,6 +18,7 @@ ENTRIES = [
     create_regression("connectors.check_restart_of_only_gateway_that_lists_connector"),
     create_regression("connectors.check_agent_restart_with_change_of_connector"),
     create_regression("connectors.check_gateway_restart_beside_paused_connector"),
+    create_regression("connectors.check_restart_of_only_gateway_that_hears_connector"),
     create_regression("connectors.check_second_agent_on_another_connector"),
 ]
 

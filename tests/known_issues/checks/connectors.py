@@ -15,6 +15,7 @@ from testbed import (
     Service,
     Testbed,
     add_filter_rule,
+    cut_connector,
     drop_packets,
     require_condition,
     run_shell,
@@ -264,6 +265,25 @@ def check_restart_of_only_gateway_that_lists_connector(has_trigger: bool) -> Non
     updated.stop_process(signal.SIGTERM)
     time.sleep(3)
     updated.start_process()
+    assert not select.select([vehicle_socket], [], [], 5)[0], "the feed was reset"
+    vehicle_socket.sendall(b"sample")
+    service_socket.settimeout(30)
+    assert service_socket.recv(100) == b"sample"
+
+
+def check_restart_of_only_gateway_that_hears_connector(has_trigger: bool) -> None:
+    """A feed outlasts that gateway's crash and immediate restart, although the other one has long given the connector up."""
+    testbed = Testbed([SERVICE], gateway_count=2, connector_count=2)
+    testbed.start_agent([Link(40), Link(70)])
+    vehicle_socket, service_socket = testbed.open_connection(SERVICE)
+    time.sleep(4)
+    primary = testbed.find_gateway(SERVICE)
+    if has_trigger:
+        standby = testbed.gateways[1 - primary.index]
+        cut_connector(standby, find_active_connector(testbed), 2)
+    time.sleep(8)
+    primary.stop_process()
+    primary.start_process()
     assert not select.select([vehicle_socket], [], [], 5)[0], "the feed was reset"
     vehicle_socket.sendall(b"sample")
     service_socket.settimeout(30)

@@ -79,6 +79,10 @@ pub struct Inquiry {
     recovery_end: Option<Instant>,
     /// Whether a dial for [`Route::Further`] has spanned a long outage, and so has backed off or failed.
     is_dial_outdated: bool,
+    /// Whether a gateway that heard the connector in a partial fault has left since the last `poll_action`.
+    is_hearing_gateway_lost: bool,
+    /// Until when that gateway may restart and hear the connector again, as it may pause.
+    restart_deadline: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -147,6 +151,8 @@ impl Inquiry {
             unanswered_query_time: None,
             recovery_end: None,
             is_dial_outdated: false,
+            is_hearing_gateway_lost: false,
+            restart_deadline: None,
         }
     }
 
@@ -225,6 +231,7 @@ impl Inquiry {
         let gateway = self.gateways.remove(&route)?;
         if gateway.get_state() == Some(ConnectorState::Answering) {
             (self.goal, self.diversion_start) = (None, None);
+            self.is_hearing_gateway_lost |= self.is_fault_partial && !gateway.lacks_reports;
         }
         Some(gateway)
     }
@@ -353,6 +360,10 @@ impl Inquiry {
 
     /// Call it after each input and at `get_wake_time`, until it returns `None`.
     pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        if std::mem::take(&mut self.is_hearing_gateway_lost) {
+            self.restart_deadline = Some(now + MAX_ANSWER_TIMEOUT);
+        }
+        self.restart_deadline.take_if(|deadline| *deadline <= now);
         let start = self.update_goal(now);
         self.diversion_start = start.map(|start| self.diversion_start.unwrap_or(start));
         let start = start?;
@@ -380,7 +391,8 @@ impl Inquiry {
         let check_time =
             (self.get_check_time()).filter(|_| !self.has_failed && !self.has_goal(Goal::Fail));
         let query_time = self.find_next_query().map(|(time, _)| time);
-        check_time.into_iter().chain(query_time).min()
+        let times = [check_time, query_time, self.restart_deadline];
+        times.into_iter().flatten().min()
     }
 
     fn has_goal(&self, expected: Goal) -> bool {
@@ -424,10 +436,12 @@ impl Inquiry {
     }
 
     fn list_reachable(&self) -> impl Iterator<Item = (Route, &Gateway)> + Clone {
-        // No gateway can hear a process that has ended.
-        let has_ended =
-            (self.gateways.values()).any(|each| each.get_state() == Some(ConnectorState::Ended));
-        self.list_not_outpaced(self.recovery_end.filter(|_| !has_ended))
+        self.list_not_outpaced(self.recovery_end.filter(|_| !self.has_ended()))
+    }
+
+    /// Whether the connector's process has ended, so that no gateway can hear it.
+    fn has_ended(&self) -> bool {
+        (self.gateways.values()).any(|each| each.get_state() == Some(ConnectorState::Ended))
     }
 
     /// Leaves no gateway out until a query from `min_time` or later has been answered.
@@ -480,6 +494,7 @@ impl Inquiry {
             && timeouts.peek().is_some()
             && timeouts.all(|(_, has_ended)| has_ended);
         self.has_goal(Goal::Fail)
+            && (self.restart_deadline.is_none() || self.has_ended())
             && (gateways.clone()).all(|gateway| Self::confirms_fault(gateway, start))
             && (has_timed_out || gateways.clone().any(Gateway::reports_end))
     }

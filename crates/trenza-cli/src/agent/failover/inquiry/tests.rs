@@ -407,6 +407,21 @@ fn the_loss_of_the_gateway_that_hears_the_connector_starts_a_search_and_no_verdi
     }
 }
 
+#[test]
+fn the_only_gateway_that_hears_the_connector_may_restart_within_the_answer_timeout() {
+    let (mut now, mut inquiry) = (Instant::now(), Inquiry::new(true));
+    inquiry.add_gateway(now, Route::Primary);
+    inquiry.add_gateway(now, Route::Standby);
+    inquiry.record_report(now, Route::Primary, ANSWERING);
+    let mut run_for = |inquiry: &mut _, duration| {
+        answer_with_silence(inquiry, &mut now, &[Route::Standby], duration)
+    };
+    assert!(!run_for(&mut inquiry, 4 * MAX_ANSWER_TIMEOUT));
+    inquiry.remove_gateway(Route::Primary);
+    assert!(!run_for(&mut inquiry, MAX_ANSWER_TIMEOUT));
+    assert!(run_for(&mut inquiry, QUERY_INTERVAL));
+}
+
 /// Answers the queries to `routes` with a timed-out silence for `duration`. Returns whether the streams fail.
 fn answer_with_silence(
     inquiry: &mut Inquiry,
