@@ -21,7 +21,7 @@ ENTRIES = [
     create_regression("messages.check_new_messages_beside_refused_ones"),
     create_regression("messages.check_order_of_refused_messages"),
     create_regression("messages.check_descriptors_of_refused_messages"),
-    create_regression("messages.check_order_of_first_messages_of_an_outage"),
+    create_check("messages.check_order_of_first_messages_of_an_outage", "they leave without a ticket"),
     create_regression("messages.check_direct_alarms_at_failover_after_past_outage"),
     create_regression("messages.check_direct_alarms_at_return_of_satellite"),
     create_check("messages.check_feed_at_replacement_of_whole_backend", "no gateway knows that the connector has ended", strict=True),

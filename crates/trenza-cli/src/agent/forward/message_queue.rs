@@ -136,11 +136,6 @@ impl QueueEntry {
         )
     }
 
-    pub fn may_pass_predecessor(&self, route: u64, read_rtt: impl FnOnce() -> Duration) -> bool {
-        let schedule = self.queue.schedule.lock().unwrap();
-        schedule.may_pass_predecessor(Instant::now(), self.index, route, read_rtt)
-    }
-
     /// Waits until the result of [`has_link_room`](Self::has_link_room) may have changed.
     pub async fn wait_for_change(&self) {
         drop(timeout(ROUTE_CHECK_INTERVAL, self.change.notified()).await);
@@ -153,11 +148,6 @@ impl QueueEntry {
             length,
             acknowledged_length,
         );
-    }
-
-    /// The node has all `length` bytes, for which the next message may be waiting.
-    pub fn record_acknowledgment(&self, length: u64) {
-        (self.queue).update(|each| each.record_lengths(Instant::now(), self.index, length, length));
     }
 
     pub fn take_turn(&self, route: u64, length: u64) -> Option<Turn> {

@@ -278,31 +278,6 @@ impl<W> Schedule<W> {
             || self.link_window.has_room(now, rate, length, others)
     }
 
-    /// Whether the message `index` could pass an earlier one on `route` that has no ticket and is overdue at its
-    /// node, such as one from the first moments of an outage. Those within a round trip of each other may pass.
-    pub fn may_pass_predecessor(
-        &self,
-        now: Instant,
-        index: u64,
-        route: u64,
-        read_rtt: impl FnOnce() -> Duration,
-    ) -> bool {
-        let Some(waiter) = self.messages.get(&index).filter(|waiter| {
-            self.backlog_count == 0
-                && (self.closed_indexes.contains(&index)
-                    || now < waiter.accept_time + CLASSIFICATION_DELAY)
-        }) else {
-            return false;
-        };
-        let earlier = self.closed_indexes.range(..index);
-        (earlier.filter_map(|other| self.in_transit.get(other)))
-            .find(|each| each.route == route && !each.progress.has_acknowledgment())
-            .is_some_and(|predecessor| {
-                now >= waiter.accept_time + BACKLOG_DELAY
-                    || waiter.accept_time > predecessor.start_time + read_rtt()
-            })
-    }
-
     /// Equal values of `route` lead to the same node.
     pub fn set_route(&mut self, route: u64) {
         if std::mem::replace(&mut self.route, route) != route {

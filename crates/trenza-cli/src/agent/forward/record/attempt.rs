@@ -36,9 +36,6 @@ const PING_INTERVAL: Duration = Duration::from_secs(10);
 /// How often an open client without a route looks for a stall.
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The longest wait of a message for the messages that have left before it. It covers a satellite's retransmission.
-const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
-
 /// A short `realtime` message takes a draining gateway once it has waited this long for its restart.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -78,7 +75,6 @@ impl Record<'_> {
     /// The caller opens its stream before it yields.
     pub(super) async fn wait_for_route(&self) -> Result<Route> {
         let take_turn = async {
-            let mut remaining_wait = PREDECESSOR_TIMEOUT;
             loop {
                 (self.entry.wait_for_turn(|| self.forward.identify_route())).await;
                 let (target, id) = Box::pin(self.find_target()).await?;
@@ -87,14 +83,6 @@ impl Record<'_> {
                     self.entry.leave_queue();
                     self.socket.check_for_abort().await?;
                     self.entry.rejoin_queue();
-                    continue;
-                }
-                if !remaining_wait.is_zero()
-                    && self.entry.may_pass_predecessor(id, || self.read_link_rtt())
-                {
-                    let start = Instant::now();
-                    Box::pin(self.entry.wait_for_change()).await;
-                    remaining_wait = remaining_wait.saturating_sub(start.elapsed());
                     continue;
                 }
                 let length = self.estimate_message_length();

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{sleep, sleep_until, timeout};
-use trenza::{Class, LinkHealth};
+use trenza::Class;
 use trenza_forward::relay::tcp::ClientState;
 
 use super::{Record, WRITE_DELAY};
@@ -42,14 +42,6 @@ impl Record<'_> {
     pub(super) fn read_link_rate(&self) -> u64 {
         let connection = self.forward.dialer.watch_connection().borrow().clone();
         connection.map_or(0, |each| each.rate_estimate(self.forward.dialer.class))
-    }
-
-    /// That of the fastest link that has not failed.
-    pub(super) fn read_link_rtt(&self) -> Duration {
-        let connection = self.forward.dialer.watch_connection().borrow().clone();
-        let paths = connection.iter().flat_map(|each| each.paths());
-        let working_paths = paths.filter(|path| path.link.health != LinkHealth::Failed);
-        (working_paths.map(|path| path.link.rtt).min()).unwrap_or_default()
     }
 
     /// Returns once the link may have room, or the connection has turned out to need none.

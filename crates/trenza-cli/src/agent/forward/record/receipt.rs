@@ -95,8 +95,6 @@ impl ByteSender for ReceiptSender<'_> {
         }
         if !self.is_ordered && self.sender.written_offset() <= MAX_UNCONFIRMED_LENGTH {
             acknowledgment.await?;
-            let length = self.record.socket.count_received_bytes();
-            self.record.entry.record_acknowledgment(length);
             return Box::pin(self.wait_for_answer_or_receipt()).await;
         }
         tokio::try_join!(biased; acknowledgment, Box::pin(self.wait_for_receipt())).map(drop)

@@ -42,10 +42,6 @@ impl Progress {
             acknowledgment_time: None,
         }
     }
-
-    pub fn has_acknowledgment(&self) -> bool {
-        self.acknowledgment_time.is_some()
-    }
 }
 
 /// The acknowledged bytes of a forward's messages, each with a weight that decays in [`WINDOW_DURATION`].
