@@ -34,6 +34,9 @@ The time until the reset when a connector and four of eight gateways stop, on tw
 | 600 | The primary | 0.65 to 0.91 | 0.61 to 1.04 |
 | 600 | The primary and the standby | 0.66 to 0.68 | 0.66 to 0.73 |
 
+**A regression.** An independent check of this fix, by a model, found that each outage began the wait again. On a link that was down for 1.2 s of every 2.4 s, the reset took 24 s instead of 2.8 s.
+All waits now end 2 s after the first has begun, until a gateway hears the connector again, so a second outage in one fault gets none. `repeated_outages_delay_a_verdict_only_by_the_longest_recovery` shows that.
+
 **What remains.** A gateway that stays unreachable for 2 s after the return is still left out. So is a further gateway whose handshake is not complete within three round trips of a timely inquiry.
 `feed_with_late_gateway_after_outage` is the expected failure of the first case.
 

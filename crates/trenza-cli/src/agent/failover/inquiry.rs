@@ -77,6 +77,8 @@ pub struct Inquiry {
     unanswered_query_time: Option<Instant>,
     /// Until when gateways may be late because of the vehicle's outage.
     recovery_end: Option<Instant>,
+    /// When the first recovery since a gateway last heard the connector began.
+    recovery_start: Option<Instant>,
     /// Whether a dial for [`Route::Further`] has spanned a long outage, and so has backed off or failed.
     is_dial_outdated: bool,
     /// Whether a gateway that heard the connector in a partial fault has left since the last `poll_action`.
@@ -150,6 +152,7 @@ impl Inquiry {
             is_fault_partial: false,
             unanswered_query_time: None,
             recovery_end: None,
+            recovery_start: None,
             is_dial_outdated: false,
             is_hearing_gateway_lost: false,
             restart_deadline: None,
@@ -262,7 +265,9 @@ impl Inquiry {
         // A retransmission timer that has doubled in an outage can take as long again, and so can one loss.
         let delay = query_delay.max(self.measure_report_delay(now, route, report));
         if !delay.is_zero() {
-            let end = now + MAX_ANSWER_TIMEOUT.min(2 * delay);
+            // Later outages do not renew the limit, or an intermittent link would prevent every verdict.
+            let limit = *self.recovery_start.get_or_insert(now) + MAX_ANSWER_TIMEOUT;
+            let end = limit.min(now + 2 * delay);
             self.recovery_end = self.recovery_end.max(Some(end));
         }
         let Some(gateway) = self.gateways.get_mut(&route) else {
@@ -271,6 +276,7 @@ impl Inquiry {
         gateway.report = Some((report, now));
         if report.state == ConnectorState::Answering {
             (self.has_diverted, self.has_failed) = (false, false);
+            self.recovery_start = None;
         }
         if report.has_alternative && std::mem::take(&mut self.lacks_alternative) {
             self.has_diverted = false;

@@ -422,6 +422,18 @@ fn the_only_gateway_that_hears_the_connector_may_restart_within_the_answer_timeo
     assert!(run_for(&mut inquiry, QUERY_INTERVAL));
 }
 
+#[test]
+fn repeated_outages_delay_a_verdict_only_by_the_longest_recovery() {
+    let (start, mut inquiry) = (Instant::now(), Inquiry::new(true));
+    inquiry.add_gateway(start, Route::Primary);
+    inquiry.add_gateway(start, Route::Standby);
+    let (mut now, duration) = (start, Duration::from_millis(1200));
+    while !answer_with_silence(&mut inquiry, &mut now, &[Route::Primary], duration) {
+        now += duration;
+        assert!(now < start + MAX_ANSWER_TIMEOUT + 2 * duration);
+    }
+}
+
 /// Answers the queries to `routes` with a timed-out silence for `duration`. Returns whether the streams fail.
 fn answer_with_silence(
     inquiry: &mut Inquiry,
