@@ -46,11 +46,17 @@ An independent check of that change, by a model, found them.
 | The only connector began two long messages minutes after its signal, and cut them off | It took any connection for 2 minutes, and any `realtime` one to its end | The agent says whether a stream may be a long message, and a stopping connector refuses those. A new client is refused once, until it is known to be open |
 | A stop just after an upgrade in place took 5 s, and cut off a message | The upgrade forgets the marks, and they were repeated once a minute | The agent also repeats one when its session ends or moves |
 
+## A feed taken for a long message
+
+An independent check of those fixes, by a model, found it. A `realtime` LAN feed of 2.9 Mbit/s connected 1 s into the only connector's stop of 80 s, and its first bytes took 46 s.
+Its backlog kept its state unknown, so the connector refused it until it had sent 16 MiB. A `realtime` client on another host now counts as a long message only once its FIN has arrived. The feed waits 4.1 s, for the first drain.
+
 **Cost.** One short stream for each message of over 4 KiB that takes over 1 s, and another each minute. A stop can take 4 minutes. Until then, the only gateway of a direct service takes only feeds and short alarms, and long messages wait for an only node's restart.
 A container runtime kills the process at its own timeout, which acts as a crash.
 
 **What remains.** A message that needs over 4 minutes, or stalls for 20 s, is cut off and counted. So is one whose client closes in the last seconds of a drain, before its mark can arrive. A stop needs a limit.
-A client that is open when it connects, and writes a long message late in the stop, can also lose it. So can a `realtime` one on the LAN whose FIN is hidden, which looks like a feed with a backlog.
+A client that is open when it connects, and writes a long message late in the stop, can also lose it. So can a `realtime` one on the LAN whose FIN has not arrived, which looks like a feed with a backlog.
 
 **Tests.** `a_stopping_connector_completes_a_long_message_and_serves_new_clients`, `a_draining_gateway_completes_a_long_message_and_serves_new_feeds`, `a_stop_ends_although_a_message_has_stalled`,
-`a_stop_completes_a_long_message_from_the_lan`, `an_endless_stream_from_the_lan_delays_no_stop`, `a_stop_after_an_upgrade_in_place_completes_a_long_message`.
+`a_stop_completes_a_long_message_from_the_lan`, `an_endless_stream_from_the_lan_delays_no_stop`, `a_stop_after_an_upgrade_in_place_completes_a_long_message`,
+`a_stopping_connector_serves_a_backlogged_feed_from_the_lan`.

@@ -464,6 +464,36 @@ fn an_endless_stream_from_the_lan_delays_no_stop() {
     });
 }
 
+/// The device's slow interface keeps the feed backlogged, so the agent cannot find it open.
+#[test]
+#[ignore = "needs root"]
+fn a_stopping_connector_serves_a_backlogged_feed_from_the_lan() {
+    run_with_lan(|device| {
+        device.run_script("tc qdisc add dev eth0 root tbf rate 2mbit burst 32k limit 4m");
+        let mut testbed = create_clean_testbed(1, 1, 1);
+        testbed.add_connectors(1).unwrap();
+        let listen = SocketAddr::from((LAN_IP, 30000));
+        edit_tables(&mut testbed.agents[0], "forwards", |forwards| {
+            assert_eq!(forwards[0]["service"].as_str(), Some("monitor"));
+            forwards[0]["tcp_listen"] = listen.to_string().into();
+        });
+        testbed.start().unwrap();
+        let mut connection = testbed.connect(0, Service::Records).unwrap();
+        (connection.client.write_all(&generate_bytes(2_400_000))).unwrap();
+        drop(connection.client);
+        spawn(move || std::io::copy(&mut connection.server, &mut std::io::sink()));
+        testbed.connectors[0].send_signal(Signal::TERM).unwrap();
+        wait_until("the longer drain", || {
+            (testbed.connectors[0].read_log()).contains("waiting for the messages")
+        });
+        let mut client = device.enter(|| connect(listen));
+        spawn(move || std::io::copy(&mut std::io::repeat(0), &mut client));
+        // No other process follows this connector.
+        let mut server = testbed.accept(Service::Monitor).unwrap();
+        server.read_exact(&mut [0; 1000]).unwrap();
+    });
+}
+
 /// Its FIN waits in the device's kernel when the stop begins.
 #[test]
 #[ignore = "needs root"]

@@ -32,7 +32,16 @@ impl Record<'_> {
 
     /// Whether a stopping node must not begin it.
     pub(super) fn may_be_long_message(&self) -> bool {
-        !self.socket.get_client_state().permits_reset() && !self.is_short_message()
+        // A remote feed with a backlog stays `Unknown`, and must not wait for the end of the stop.
+        let may_be_remote_feed = || {
+            self.forward.dialer.class == Class::Realtime
+                && self.socket.get_client_state() == ClientState::Unknown
+                && !self.socket.has_complete_message()
+                && self.socket.count_withheld_bytes().is_none()
+        };
+        !self.socket.get_client_state().permits_reset()
+            && !self.is_short_message()
+            && !may_be_remote_feed()
     }
 
     /// Marks a message once its client is known to have closed, since an endless stream must not delay a stop.
