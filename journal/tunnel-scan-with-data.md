@@ -30,4 +30,7 @@ An independent check of this fix, by a model, found four faults in it:
 **Cost.** A server that a device has used can still tell from that port whether the device is up. With an empty state directory and a connector that has restarted too, a connection whose device
 only receives waits until the device sends. A stop now always writes the file.
 
+A later independent check, by a model, found the same wait after the agent's crash for a server that was not saved: its first connection was under 1 s old, or it was beyond the 512.
+That needs a connector that does not know the connection either, because it has restarted too or is of release 0.5. It is open (`tunnel_young_connection_after_crash`).
+
 **Tests.** `a_scan_with_data_reaches_no_device_and_gets_no_answer`, `tunnel_scan_with_data`, `tunnel_flows_after_agent_loses_its_state`.

@@ -1,12 +1,13 @@
-"""Regression checks of TCP forwards."""
+"""Checks of TCP forwards."""
 
 import pytest
-from entries import create_regression, run_entry
+from entries import create_check, create_regression, run_entry
 
 # fmt: off
 ENTRIES = [
     create_regression("stops.check_stopping_agent_refuses_clients"),
     create_regression("stops.check_message_during_connector_restart"),
+    create_check("stops.check_stop_cuts_off_lan_message", "the agent has not seen the FIN, so the stop does not wait"),
     create_regression("forwarding.check_connection_burst_to_distant_service"),
     create_regression("forwarding.check_connection_burst_to_two_addresses"),
     create_regression("forwarding.check_connection_bursts_of_two_outages"),

@@ -14,6 +14,22 @@ from relay import Link
 from testbed import require_condition, run_shell
 
 
+def assert_downlink_after_restart(testbed: TunnelTestbed, flow: Flow) -> None:
+    """Starts the connector and the agent, and sends the second message of `flow`."""
+    agent = testbed.agents[0]
+    for daemon in [*testbed.connectors, agent]:
+        daemon.start_process()
+    require_condition(
+        lambda: (agent.get_status() or {}).get("tunnel", {}).get("peer_count"),
+        "tunnel after the restart",
+    )
+    testbed.route_to_connector(0)
+    flow.send_message()
+    assert wait_until(lambda: len(flow.receive_times) == 2, 20), (
+        f"the message has not arrived in 20 s; error={flow.error}"
+    )
+
+
 def check_tunnel_downlink_after_loss_of_all_state(has_trigger: bool) -> None:
     """A connection whose device only receives survives a crash of both ends. The trigger empties the agent's state directory."""
     testbed = TunnelTestbed()
@@ -29,17 +45,23 @@ def check_tunnel_downlink_after_loss_of_all_state(has_trigger: bool) -> None:
         daemon.stop_process()
     if has_trigger:
         run_shell(f"rm -r {agent.config['state_directory']}")
-    for daemon in daemons:
-        daemon.start_process()
-    require_condition(
-        lambda: (agent.get_status() or {}).get("tunnel", {}).get("peer_count"),
-        "tunnel after the restart",
-    )
-    testbed.route_to_connector(0)
+    assert_downlink_after_restart(testbed, flow)
+
+
+def check_tunnel_young_connection_after_crash(has_trigger: bool) -> None:
+    """The same, with the state directory. The trigger is a crash before the agent's next scan, which runs once a second."""
+    testbed = TunnelTestbed()
+    agent = testbed.create_vehicle([Link(30)])
+    agent.config["tunnel"]["inbound"] = []
+    testbed.start_processes()
+    time.sleep(3)
+    flow = Flow(*reversed(require_tunnel_connection(agent)))
     flow.send_message()
-    assert wait_until(lambda: len(flow.receive_times) == 2, 20), (
-        f"the message has not arrived in 20 s; error={flow.error}"
-    )
+    require_condition(lambda: flow.receive_times, "first message", 0.005)
+    time.sleep(0 if has_trigger else 5)
+    for daemon in [agent, *testbed.connectors]:
+        daemon.stop_process()
+    assert_downlink_after_restart(testbed, flow)
 
 
 def check_tunnel_datagrams_at_silent_connector(has_trigger: bool) -> None:
