@@ -130,10 +130,10 @@ class Connection(ServiceFlow):
     up: Stream
     down: Stream
     connect_time: float = NEVER
-    accept_time: float = NEVER
     accepts: list[Accept] = field(default_factory=list)
     client_end: End = field(default_factory=End)
     server_end: End = field(default_factory=End)
+    accept_time: float = NEVER
 
 
 class Departure(NamedTuple):
