@@ -56,6 +56,10 @@ A container runtime kills the process at its own timeout, which acts as a crash.
 
 **What remains.** A message that needs over 4 minutes, or stalls for 20 s, is cut off and counted. So is one whose client closes in the last seconds of a drain, before its mark can arrive. A stop needs a limit.
 A client that is open when it connects, and writes a long message late in the stop, can also lose it. So can a `realtime` one on the LAN whose FIN has not arrived, which looks like a feed with a backlog.
+The same check found two more limits of the other classes on a LAN:
+
+- The search for a FIN is short, and fails on a slow LAN or at an RTT of 30 ms. The stop then takes 5 s, and cuts off and counts the message (`stop_cuts_off_lan_message`). Marking every unknown client let a camera hold the stop.
+- A stream without pauses waits for the end of the stop, or until it has sent 16 MiB: 28 s for `video` of 4.8 Mbit/s (`stop_delays_lan_video`). It may be a message, which the stop would lose.
 
 **Tests.** `a_stopping_connector_completes_a_long_message_and_serves_new_clients`, `a_draining_gateway_completes_a_long_message_and_serves_new_feeds`, `a_stop_ends_although_a_message_has_stalled`,
 `a_stop_completes_a_long_message_from_the_lan`, `an_endless_stream_from_the_lan_delays_no_stop`, `a_stop_after_an_upgrade_in_place_completes_a_long_message`,

@@ -8,6 +8,7 @@ ENTRIES = [
     create_regression("stops.check_stopping_agent_refuses_clients"),
     create_regression("stops.check_message_during_connector_restart"),
     create_check("stops.check_stop_cuts_off_lan_message", "the agent has not seen the FIN, so the stop does not wait"),
+    create_check("stops.check_stop_delays_lan_video", "the stream looks like a long message"),
     create_regression("forwarding.check_connection_burst_to_distant_service"),
     create_regression("forwarding.check_connection_burst_to_two_addresses"),
     create_regression("forwarding.check_connection_bursts_of_two_outages"),
