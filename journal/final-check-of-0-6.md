@@ -59,7 +59,7 @@ One incident delays many flows, and each direction counts. 7,054 of the 8,639 wa
 | A forward's messages | 925 | 6.3 s, 5.5 | 512 | 9.1 s, 8.0 |
 | The tunnel after the exit of an agent or a connector, feeds included | 1,565 | 23.6 s (a feed), 20.2 | 287 | 10.6 s, 9.4 |
 
-The tunnel's feed that waited 10.5 s had an outage of 23 s, and no process exited near it.
+The tunnel's feed that waited 10.5 s had an outage of 23 s, and no agent or connector exited near it.
 
 | Seed | Release | Waits | Longest | Of open TCP feeds through a connector | Messages that did not arrive | The recorder's lag in all |
 | --- | --- | --- | --- | --- | --- | --- |
