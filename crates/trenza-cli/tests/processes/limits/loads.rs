@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
@@ -136,7 +137,8 @@ pub fn leave_handshakes_unfinished<const PASSES_RETRIES: bool>(testbed: &mut Tes
     })
 }
 
-/// Writes to each first socket until all have been blocked for a second. No second socket is read.
+/// Writes to each first socket until the load's end, and returns once all have been blocked for a second.
+/// A busy host can cause such a second before the limit. No second socket is read.
 fn block_transfers(pairs: Vec<(TcpStream, TcpStream)>) -> Load {
     let content = generate_bytes(MIB);
     let mut lengths = vec![0; pairs.len()];
@@ -149,16 +151,28 @@ fn block_transfers(pairs: Vec<(TcpStream, TcpStream)>) -> Load {
             .set_recv_buffer_size(64 << 10)
             .unwrap();
     }
-    let mut write_time = Instant::now();
-    while write_time.elapsed() < Duration::from_secs(1) {
-        std::thread::sleep(Duration::from_millis(1));
-        for ((writer, _), length) in pairs.iter().zip(&mut lengths) {
-            if let Ok(written_length) = (&*writer).write(&content[*length % MIB..]) {
-                (*length, write_time) = (*length + written_length, Instant::now());
+    let (block_sender, block_receiver) = mpsc::channel();
+    let writer_thread = std::thread::spawn(move || {
+        let mut write_time = Instant::now();
+        loop {
+            if write_time.elapsed() >= Duration::from_secs(1) {
+                if block_sender.send(()).is_err() {
+                    return (pairs, lengths, content);
+                }
+                std::thread::sleep(Duration::from_millis(50));
+            }
+            std::thread::sleep(Duration::from_millis(1));
+            for ((writer, _), length) in pairs.iter().zip(&mut lengths) {
+                if let Ok(written_length) = (&*writer).write(&content[*length % MIB..]) {
+                    (*length, write_time) = (*length + written_length, Instant::now());
+                }
             }
         }
-    }
+    });
+    block_receiver.recv().unwrap();
     Box::new(move |_| {
+        drop(block_receiver);
+        let (pairs, lengths, content) = writer_thread.join().unwrap();
         let content = &content;
         std::thread::scope(|scope| {
             for ((writer, mut reader), length) in pairs.into_iter().zip(lengths) {
