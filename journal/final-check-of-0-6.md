@@ -90,6 +90,8 @@ None of these has been repeated by a directed case.
 | Tunnel datagrams were lost before their deadline | 58 gaps | Up to 63 in a row. Those that were read in earlier runs followed outages, where the tunnel may drop for `congestion` |
 | A datagram was over 12 s old | 8 | At most 12.5 s, after an outage or a node's pause or fault |
 
+A lead for the 16 direct messages: the log shows them kept after a first stateless reset, and sent again 0.14 s later to another gateway, which answered with a second one. Only a stalled connection is confirmed after an outage, and its successor may be as old.
+
 ## Upgrade from release 0.5
 
 Both runs upgraded all 46 daemons in turn under the same faults, with seven site faults and 251 outages in all.
@@ -109,6 +111,32 @@ These used a development build of 2dc7817d, without an overload. Fewer faults ex
 | 6106 | 12 | Also gateways | None of 1,532 connections through a connector was reset, and no open TCP feed passed the bound |
 | 6107 | 12 | Links, outages, refusals, reloads and 22 upgrades in place | All 7,722 messages arrived, in order. No reset without a cause |
 | 6108 | 20 | Also the loss of agents' state directories | 23 lost messages were not counted, all on two vehicles whose directory was deleted |
+
+## Benchmarks, scripts and simulations
+
+These were run by the release's authors, not by the independent check.
+
+Six runs alternated on an otherwise idle 32-vCPU virtual machine. Release 0.6 is 075502bf here, which precedes the undoing of two changes and three fixes of connectors' failovers and stops.
+The host withheld 422 to 888 s of CPU time from each of the last three, which are invalid. No run closed a connection or left a message undelivered.
+
+| Run | `node_faults`, 528 vehicles: p99.9 in ms; stalls | `nat_reboot --tun`, 40,000 clients: p99.9 in ms; stalls |
+| --- | --- | --- |
+| Release 0.5 | 61.4; 0 | 80.4; 0 |
+| Release 0.6 | 75.3; 0 | 95.3; 0 |
+| Release 0.5 | 61.3; 0 | 80.7; 0 |
+| Release 0.6, invalid | 122.3; 3 | 616.2; 198 |
+| Release 0.5, invalid | 169.9; 0 | 3,106.3; 31,730 |
+| Release 0.6, invalid | 200.2; 102 | 393.7; 3 |
+
+The higher p99.9 of `node_faults` is [located](reconnect-burst-delays-feeds.md); that of `nat_reboot` is not traced. Neither are the stalls of the invalid runs.
+
+On the release build of dde7bbfe:
+
+- 307 of 315 scripts that reproduce earlier bugs on the programs pass. Six show known issues: two of an abort that reads as an end of file, a wrong clock, a late UDP reply, a silent UDP address, and a noq peer's stall of 1,091 ms against 1,090. Two meet a documented refusal.
+- Twelve scenarios of the fleet hold every promise in simulation, six of them at a scale of 0.01 to 0.1.
+- `explore` fails 16 of the 10,000 seeds from 1910000000, on which nothing was tuned. Release 0.5 fails 38.
+
+`scripts/demo` passed on a fresh clone.
 
 ## Not checked
 
