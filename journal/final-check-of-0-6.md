@@ -91,6 +91,7 @@ None of these has been repeated by a directed case.
 | A datagram was over 12 s old | 8 | At most 12.5 s, after an outage or a node's pause or fault |
 
 A lead for the 16 direct messages: the log shows them kept after a first stateless reset, and sent again 0.14 s later to another gateway, which answered with a second one. Only a stalled connection is confirmed after an outage, and its successor may be as old.
+That was [fixed](message-sent-on-a-stale-successor.md) after this check, and is the only later change to the product.
 
 ## Upgrade from release 0.5
 

@@ -47,16 +47,23 @@ pub enum Outcome {
 
 impl Dialer {
     /// Waits for one round trip to the gateway of the connection `id`, or for that connection's end or replacement.
-    pub async fn confirm_gateway(&self, id: u64) {
-        let Some(lease) = (self.current.borrow().clone()).filter(|each| each.connection.id() == id)
-        else {
-            return;
-        };
+    /// Returns whether the gateway has answered.
+    pub async fn confirm_gateway(&self, id: u64) -> bool {
+        let lease = (self.current.borrow().clone()).filter(|each| each.connection.id() == id);
+        match lease {
+            Some(lease) => self.confirm_lease(&lease).await,
+            None => false,
+        }
+    }
+
+    /// The same for `lease`, until the dialer's current connection changes.
+    pub async fn confirm_lease(&self, lease: &Lease) -> bool {
+        let current = (self.current.borrow().clone()).unwrap_or_else(|| lease.clone());
         // The gateway answers a repeated request, and ignores its token.
         let search = lease.get_record_search();
         tokio::select! {
-            () = search.identify_connection(&lease.connection) => {}
-            () = self.wait_for_replacement(&lease) => {}
+            () = search.identify_connection(&lease.connection) => lease.connection.close_reason().is_none(),
+            () = self.wait_for_replacement(&current) => false,
         }
     }
 }

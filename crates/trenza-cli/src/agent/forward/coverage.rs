@@ -16,6 +16,7 @@ use trenza::{Connection, LinkHealth, LinkStats};
 use trenza_wire::status::SessionState;
 
 use super::Forward;
+use crate::agent::dialer::Lease;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// How often a forward looks for a stall while no connection waits. A link takes about as long to fail.
@@ -31,6 +32,8 @@ pub(super) struct Coverage {
     stalled_id: Option<u64>,
     /// Whether the session may be older than the stall, because no connection was waiting then.
     is_session_stale: bool,
+    /// Whether the stall has ended without an answer of a direct service's gateway.
+    is_gateway_unconfirmed: bool,
     /// The endpoint's pauses that have been recorded as stalls.
     pause_count: u32,
     /// The primary's ID and its latest packet, when a connector last answered through the standby.
@@ -63,7 +66,7 @@ impl Forward {
                 let Some(stalled_id) = coverage.stalled_id else {
                     return;
                 };
-                self.confirm_primary(stalled_id).await;
+                coverage.is_gateway_unconfirmed = !self.confirm_primary(stalled_id).await;
                 (coverage.stalled_id, coverage.detour, has_waited) = (None, None, false);
                 continue;
             };
@@ -85,6 +88,19 @@ impl Forward {
             (coverage.is_session_stale, has_waited) = (false, true);
             sleep(CHECK_INTERVAL).await;
         }
+    }
+
+    /// Returns whether a message may take `lease` at once, and otherwise waits for its gateway's answer. The
+    /// successor of a stalled connection can be as old, and lead to another process that has ended.
+    pub(super) async fn check_lease(&self, lease: &Lease) -> bool {
+        if !self.coverage.lock().await.is_gateway_unconfirmed {
+            return true;
+        }
+        match self.dialer.confirm_lease(lease).await {
+            true => self.coverage.lock().await.is_gateway_unconfirmed = false,
+            false => sleep(CHECK_INTERVAL).await,
+        }
+        false
     }
 
     /// Whether the link that was heard last has failed. An outage may have begun, since an idle link with
@@ -217,12 +233,13 @@ impl Forward {
         (self.find_stalled_primary()).is_some_and(|primary| primary.is_stalled())
     }
 
-    /// The stall of the connection `id` has ended, or the dialer has replaced it.
-    async fn confirm_primary(&self, id: u64) {
+    /// The stall of the connection `id` has ended, or the dialer has replaced it. Returns whether a direct
+    /// service's gateway has answered on it.
+    async fn confirm_primary(&self, id: u64) -> bool {
         let primary = self.dialer.watch_connection();
         // The dialer's next connection repeats the session's request.
         let Some(connection) = primary.borrow().clone().filter(|each| each.id() == id) else {
-            return;
+            return false;
         };
         match self.client.session().now_or_never() {
             // The session may have come through the standby, from a connector of another site.
@@ -230,8 +247,9 @@ impl Forward {
             // The request may wait for a standby that has failed.
             None => self.client.replace_session(&[], &connection),
             // Another connection's handshake with a restarted gateway ends this one's stall too.
-            Some(Err(_)) => self.dialer.confirm_gateway(id).await,
+            Some(Err(_)) => return self.dialer.confirm_gateway(id).await,
         }
+        false
     }
 
     fn has_working_standby(&self) -> bool {

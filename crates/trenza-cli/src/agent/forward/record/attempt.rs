@@ -162,7 +162,9 @@ impl Record<'_> {
                         result = self.forward.dialer.acquire_direct(avoids_drain) => result,
                         () = sleep_until(retry_time), if !is_overdue => continue,
                     };
-                    if let Ok(lease) = result {
+                    if let Ok(lease) = result
+                        && (!may_have_closed() || Box::pin(self.forward.check_lease(&lease)).await)
+                    {
                         let id = hash_node(lease.connection.gateway_name());
                         return Ok((Target::Gateway(lease), id));
                     }
