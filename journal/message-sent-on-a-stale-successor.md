@@ -7,6 +7,8 @@ although the next connection can be as old as the first. A restarted gateway can
 
 **Fix.** Until a gateway has answered since the stall, a possible message first confirms the very connection that it is about to take.
 
-**Cost.** One more round trip for a direct forward's first message after a change of gateway.
+**Cost.** A direct forward's first message after a change of gateway waits for a further confirmation. An independent check of this fix, by a model, measured 0.65 s more at a gateway's fault on satellite.
+If that message is written as a later outage begins, it arrives 2.6 to 2.7 s after satellite returns instead of 1.0 to 1.1 s, and once 3.02 s at 5% loss, against a bound of 2.95 s.
+By the source, an idle forward does not confirm the successor by itself, so the message confirms twice. That is not fixed, and the fix stays because a lost message is worse.
 
 **Test.** `first_messages_after_unseen_gateway_crash`, which shows the bug only in some runs. With 64 to 112 runs at once, it failed 7 of 64 times without the fix, and none of 144 with it. The final check's own case was not repeated.
